@@ -124,6 +124,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
 - [A backup lacked the child of a split that the topology group had not recorded](backup-during-unrecorded-split.md)
+- [A backup has a credential that was created after its cut (open)](backup-has-a-later-credential.md)
 - [During a bucket outage the backup reconnected late to a restarted node](backup-lost-nodes-during-a-store-outage.md)
 - [A backup lacked a revocation that preceded its cut](backup-missed-a-revocation.md)
 - [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
@@ -454,5 +455,6 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unreadable manifests after `--until` delay a restore (open)](unreadable-manifests-delay-restore.md)
 - [Unreadable manifests delay a backup's start](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
+- [`--until` refused a stored backlog after the loss of the first shard](until-lost-with-first-leader.md)
 - [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)
 - [A feed that waited for a permit never raised its timeout](waiting-feed-never-raised-its-timeout.md)

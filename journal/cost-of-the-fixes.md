@@ -31,6 +31,13 @@ With the budgets for each credential, the median CPU is 5% above the release's, 
 | a3c38c8 | 7.4, 7.2, 7.4 | 62.5, 15.5, 28.5 | 138.2, 19.7, 41.5 | 124, 119, 123 |
 | e908ed7 | 7.3, 7.4, 8.2 | 39.4, 24.3, 37.4 | 67.6, 34.8, 57.6 | 128, 132, 130 |
 
+The last comparison ran on a quiet host, where the processors waited 1 to 3 s in each run. The median p50 is equal, and the median worst window 0.9 ms higher. The CPU varies more between runs than between the commits:
+
+| Commit | p50, ms | p99, ms | Worst window, ms | CPU, µs an action |
+|---|---|---|---|---|
+| a3c38c8 | 7.2, 7.3, 7.2 | 12.3, 12.4, 12.2 | 13.6, 13.3, 13.5 | 129, 129, 129 |
+| 6748b3c | 7.3, 7.2, 7.2 | 13.3, 12.2, 12.4 | 15.3, 14.3, 14.4 | 141, 126, 125 |
+
 **The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
 largest parts of the growth were the pages of accounts and the history's index in memory.
 

@@ -11,3 +11,4 @@
 **Cost.** The timeouts of silent leaders add up in that increment. If every leader is lost before the listing, it still has no cuts, and only a restore without `--until` has its entries.
 
 **Test.** `TestIncrementKeepsItsCutsIfTheFirstLeaderIsLostAfterItsLogWasRead`.
+`TestKnownIssueUntilCannotNameATimeAfterTheLastListing` shows the loss of every leader.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // fakeReplica has committed the entries up to commitIndex, and fails every call unless code is OK.
@@ -177,14 +178,30 @@ func (l fakeLeader) GetLogPosition(context.Context, *meridianv1.GetLogPositionRe
 	return cut, nil
 }
 
-func TestIncrementHasNoCutsIfTheCredentialListingFails(t *testing.T) {
+func readIncrementWithoutCredentials(t *testing.T) (*meridianv1.BackupIncrement, error) {
 	view := startCredentialServers(t, new(meridianv1.CredentialList))
 	view.leaders[0].client = fakeLeader{fakeReplica{commitIndex: 5}}
 	if err := view.leaders[0].connection.Close(); err != nil {
 		t.Fatal(err)
 	}
 	reader := logReader{view: view, refreshTime: time.Now().Add(time.Hour)}
-	increment, err := reader.readIncrement(t.Context(), chainEnd{1: {Shard: 1}})
+	return reader.readIncrement(t.Context(), chainEnd{1: {Shard: 1}})
+}
+
+func TestKnownIssueUntilCannotNameATimeAfterTheLastListing(t *testing.T) {
+	increment, err := readIncrementWithoutCredentials(t)
+	if len(increment.GetLogs()) != 1 {
+		t.Fatalf("readIncrement returned %v and %v, expected one log", increment, err)
+	}
+	var violation error
+	if len(increment.Cuts) == 0 {
+		violation = errors.New("the increment has every entry, but no cut that --until could name")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestIncrementHasNoCutsIfTheCredentialListingFails(t *testing.T) {
+	increment, err := readIncrementWithoutCredentials(t)
 	if err == nil || len(increment.GetLogs()) != 1 || len(increment.Logs[0].Entries) != 5 || len(increment.Cuts) > 0 || increment.CompleteTime != 0 {
 		t.Fatalf("readIncrement returned %v and %v, expected 5 entries without cuts, and an error", increment, err)
 	}
