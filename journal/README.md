@@ -154,6 +154,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [Manifests in cold storage stop the retention](cold-manifests-stop-retention.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
+- [Consecutive large reads time out if every link is slow (open)](consecutive-large-transfers.md)
 - [The console said that a book had never had an order](console-book-without-order.md)
 - [The console failed on a closure, or showed a wrong time for it](console-closure-without-time.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
