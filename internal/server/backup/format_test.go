@@ -21,6 +21,7 @@ type storedRelease struct{ backupDirectory, continuousDirectory, exchangesPath s
 var storedReleases = []storedRelease{
 	{storedBackupDirectory, "", "testdata/exchanges-version1.gob.gz"},
 	{"testdata/a3c38c8", "testdata/continuous-a3c38c8", "testdata/exchanges-a3c38c8.gob.gz"},
+	{"testdata/6d71639", "testdata/continuous-6d71639", "testdata/exchanges-6d71639.gob.gz"},
 }
 
 var shouldWriteBackup = flag.Bool("write-backup", false, "replace the last of storedReleases with backups by this build")
