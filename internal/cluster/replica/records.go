@@ -40,7 +40,7 @@ const (
 
 // dataVersion covers the formats of the machines' files, which an older version may take for damage. A process stores it before
 // it opens a machine. Unlike a file, a record needs no free disk space.
-const dataVersion = 1
+const dataVersion = 2
 
 // startRecord is the first record that a process writes.
 type startRecord struct {

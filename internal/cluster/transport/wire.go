@@ -14,7 +14,7 @@ import (
 
 const (
 	// preambleMagic ends with the version of the protocol between nodes.
-	preambleMagic      = "MRDN\x05"
+	preambleMagic      = "MRDN\x06"
 	preambleFixedBytes = len(preambleMagic) + 2
 	maxAddressBytes    = 255
 

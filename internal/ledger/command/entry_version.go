@@ -7,6 +7,8 @@ const (
 	EntryVersion2 byte = 2
 	// EntryVersion3 is the version of the second release, a3c38c8.
 	EntryVersion3 byte = 3
-	// EntryVersion4 is the version of new entries.
+	// EntryVersion4 is the version of the third release, 6d71639.
 	EntryVersion4 byte = 4
+	// EntryVersion5 is the version of new entries.
+	EntryVersion5 byte = 5
 )
