@@ -13,8 +13,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
-// stateFormatVersion is the version of the row at stateKey.
-const stateFormatVersion = 1
+// The format versions of the row at stateKey.
+const (
+	// stateFormatUnsectioned is the format of the first three releases.
+	stateFormatUnsectioned = 1
+	// stateFormatSectioned ends with stateSections.
+	stateFormatSectioned = 2
+)
 
 // stateKey holds everything but the accounts and books: clocks, channels, sessions and fragments.
 var stateKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstShardTable)
@@ -55,7 +60,7 @@ func (s *Shard) AppendState(buffer []byte) []byte {
 }
 
 func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
-	buffer = appendUints(buffer, stateFormatVersion, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
+	buffer = appendUints(buffer, stateFormatSectioned, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
 	buffer = s.channels.Append(s.slotMap.Append(buffer))
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
 		buffer = s.split.Append(buffer)
@@ -77,22 +82,7 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return !f.reserved }) {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
-	// The state of the first release ends here.
-	hasVersion4State := s.isAnnounced || s.nextFeeBookSlot > 0 || len(s.indexedFeeBookSlots) > 0
-	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || hasVersion4State {
-		buffer = s.freezeJobs.append(buffer)
-	}
-	if len(s.partialMessages) > 0 || hasVersion4State {
-		buffer = s.partialMessages.append(buffer)
-	}
-	// The state of the second release ends here.
-	if hasVersion4State {
-		buffer = codec.AppendUint(codec.AppendBool(buffer, s.isAnnounced), uint64(s.nextFeeBookSlot))
-		for _, slots := range s.indexedFeeBookSlots {
-			buffer = appendSlotRange(buffer, slots)
-		}
-	}
-	return buffer
+	return s.appendSections(buffer)
 }
 
 // readState restores the row at stateKey, if there is one, except for the fragments, which it returns.
@@ -110,8 +100,9 @@ func (s *Shard) readState(stored rows.Reader) (encodedFragments [][]byte, err er
 // decodeState restores what AppendState wrote, except for the fragments, which it returns.
 func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err error) {
 	reader := codec.NewReader(encoded)
-	if version := reader.Uint(); version != stateFormatVersion {
-		return nil, fmt.Errorf("state format version %d is not the supported version %d", version, stateFormatVersion)
+	version := reader.Uint()
+	if version != stateFormatUnsectioned && version != stateFormatSectioned {
+		return nil, fmt.Errorf("state format version %d, expected %d or %d", version, stateFormatUnsectioned, stateFormatSectioned)
 	}
 	s.clock.Observe(int64(reader.Uint()))
 	s.elapsedMs, s.transactionCount = reader.Uint(), reader.Uint()
@@ -131,20 +122,10 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	for range reader.Count() {
 		encodedFragments = append(encodedFragments, reader.Bytes())
 	}
-	if reader.Len() > 0 {
-		s.freezeJobs.read(&reader)
+	if version == stateFormatUnsectioned {
+		return encodedFragments, s.readUnsectioned(&reader)
 	}
-	if reader.Len() > 0 {
-		s.partialMessages.read(&reader)
-	}
-	s.isAnnounced = reader.Len() > 0 && reader.Bool()
-	if s.nextFeeBookSlot = 0; reader.Len() > 0 {
-		s.nextFeeBookSlot = command.Slot(reader.Uint())
-	}
-	for s.indexedFeeBookSlots = s.indexedFeeBookSlots[:0]; reader.Len() > 0 && reader.Err() == nil; {
-		s.indexedFeeBookSlots = append(s.indexedFeeBookSlots, readSlotRange(&reader))
-	}
-	return encodedFragments, reader.Err()
+	return encodedFragments, s.readSections(&reader)
 }
 
 func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
