@@ -51,8 +51,6 @@ const (
 	ServiceCall
 	// ServiceTopology carries topology updates and node reports.
 	ServiceTopology
-	// ServiceDelta carries the changes that a shard's leader has made to its followers, on the connections of ServiceSnapshot.
-	ServiceDelta
 	// ServiceReply carries the replies to forwarded requests. Its handler must not keep a frame.
 	ServiceReply
 	// ServiceRelay carries packets, calls and replies between nodes that have no connection.
@@ -71,7 +69,7 @@ const (
 
 // HasOwnConnection reports whether the frames of the service are kept off the main connection between two nodes.
 func (s Service) HasOwnConnection() bool {
-	return s == ServiceSnapshot || s == ServiceDelta || s == ServiceLargeReply || s == ServiceCatchUp
+	return s == ServiceSnapshot || s == ServiceLargeReply || s == ServiceCatchUp
 }
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or
@@ -81,8 +79,7 @@ type Network interface {
 	// returns false if it dropped the frame at once: the node is unreachable or its queue is full.
 	Send(destination NodeID, service Service, parts ...[]byte) bool
 	// Handle sets the handler of service, before the network starts. The handler runs on any goroutine,
-	// must not block, and may keep frame, which nobody modifies afterwards, unless the service is ServiceReply
-	// or ServiceDelta.
+	// must not block, and may keep frame, which nobody modifies afterwards, unless the service is ServiceReply.
 	Handle(service Service, handler func(source NodeID, frame []byte))
 	// HandleDisconnect adds a handler for the hint that a node's process has ended: its connection
 	// was closed and a new one was refused. The hint may be wrong or absent.

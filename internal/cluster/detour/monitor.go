@@ -45,8 +45,6 @@ const (
 type monitor struct {
 	isMonitored bool
 	search      search
-	// congestionTime is the last tick in which the link delivered bytes while its echo was overdue, or when it last carried a catch-up.
-	congestionTime time.Duration
 
 	// detourAnswerTime is when the latest answered probe of the detour was sent.
 	detourAnswerTime time.Duration
@@ -130,9 +128,6 @@ func (p *peer) sendProbe(relay platform.NodeID, now time.Duration) {
 // byte since the tick before that probe.
 func (p *peer) checkLink(now time.Duration) {
 	silence := p.network.GetLinkSilence(p.id)
-	if silence < tickInterval {
-		p.congestionTime = now
-	}
 	if s := &p.search; s.relay != 0 && silence < now-s.probeTime+tickInterval {
 		*s = search{tickCount: 1}
 	}

@@ -129,8 +129,7 @@ func (n *Network) GetLinkSilence(source platform.NodeID) time.Duration {
 	return n.underlying.GetLinkSilence(source)
 }
 
-// Send implements platform.Network. A delta saves processor time at the cost of bandwidth, so it is dropped while the
-// link is congested, is silent, has a detour or carries a catch-up.
+// Send implements platform.Network.
 func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) (isSent bool) {
 	if destination == n.self {
 		return n.underlying.Send(destination, service, parts...)
@@ -139,11 +138,8 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 	if !service.HasOwnConnection() && int64(now) >= p.nextStampTime.Load() {
 		p.recordUse(now)
 	}
-	if service == platform.ServiceCatchUp {
-		p.recordCongestion(now)
-	}
 	switch relay := p.getRelay(); {
-	case n.isMuted(service, now), service == platform.ServiceDelta && !p.acceptsDeltas(now):
+	case n.isMuted(service, now):
 	case relay == 0:
 		isSent = n.underlying.Send(destination, service, parts...)
 	default:

@@ -16,8 +16,6 @@ const (
 	echoTimeout = 110 * time.Millisecond
 	// reachableTime is how long a node counts as reachable after it last answered.
 	reachableTime = time.Second
-	// congestedTime is how long a link counts as congested after it last showed it.
-	congestedTime = time.Second
 )
 
 type reachability uint8
@@ -84,20 +82,6 @@ func (p *peer) awaitEcho(now time.Duration) {
 	} else if !p.isMonitored && now-p.awaitedTime >= echoTimeout+2*p.minRoundTrip {
 		p.startMonitor()
 	}
-}
-
-func (p *peer) recordCongestion(now time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.congestionTime = now
-}
-
-// acceptsDeltas reports whether the direct link is in use and keeps up. Deltas for a silent node would wait in their queue, and
-// compete with its catch-up when it returns.
-func (p *peer) acceptsDeltas(now time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return !p.isMonitored && now-p.congestionTime >= congestedTime
 }
 
 // recordLoss notes that frames for the node may have been lost.

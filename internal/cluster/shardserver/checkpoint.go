@@ -129,7 +129,6 @@ func (c *activeCheckpoint) closeView() {
 
 // SaveCheckpoint implements replica.Machine.
 func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
-	s.catchUp()
 	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
 		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
 	}

@@ -86,17 +86,10 @@ func (s *Server) Apply(index uint64, data []byte) {
 		s.deferred = append(s.deferred, func() { s.Apply(index, data) })
 		return
 	}
-	if s.leadership == 0 {
-		s.followEntry(index, data)
-	} else {
-		s.executeEntry(index, data)
-	}
+	s.executeEntry(index, data)
 }
 
 func (s *Server) executeEntry(index uint64, data []byte) {
-	if !s.resumeShard() {
-		return
-	}
 	s.appliedIndex = index
 	cpucache.PrefetchSlice(data[:min(len(data), maxPrefetchEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
@@ -114,8 +107,6 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	// Before the entry, the reads do not have to wait for the transactions that it starts.
 	s.serveConfirmedReads(reads)
 	if hasBulkCall(calls) {
-		// The delta of an import is as large as its entry, and slower to apply.
-		s.deltaSender.needsExecution = true
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)
@@ -151,7 +142,6 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	}
 	s.history.Flush()
 	s.proposer.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
-	s.sendDeltaIfFull()
 	s.publishStats(1)
 	s.limitMemory()
 	if s.shard.GetTakenSplit() != nil {
@@ -219,11 +209,10 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.AdvanceClock(int64(reader.Uint()))
 	case inputCheckpoint:
 		reader.Uint()
-		s.deltaSender.needsExecution = true
 		s.requestUrgentCheckpoint()
 	case inputSeal:
 		reader.Uint()
-		s.lifecycle.isSealed, s.deltaSender.needsExecution = true, true
+		s.lifecycle.isSealed = true
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
 	default:

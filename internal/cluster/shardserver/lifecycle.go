@@ -76,7 +76,7 @@ func (s *Server) Seal(checkOnly bool, done func(*meridianv1.SealShardResponse)) 
 // isSealComplete reports whether the shard is sealed and has decided every action that it logged before. A restore
 // revokes all sessions, and so aborts an undecided action that this cluster may go on to acknowledge.
 func (s *Server) isSealComplete() bool {
-	return s.lifecycle.isSealed && !s.shard.MayHaveUndecidedActions()
+	return s.lifecycle.isSealed && !s.shard.HasUndecidedActions()
 }
 
 // applySealedCommand applies only a command that changes no account. The refusal has a code of an unknown
@@ -93,7 +93,6 @@ func (s *Server) applySealedCommand(encoded []byte, waiter shard.Waiter) {
 
 // beginRestoredEntry is shard.Shard.BeginEntry for the first entry of a restored shard.
 func (s *Server) beginRestoredEntry(entryVersion byte, wallTime int64) {
-	s.deltaSender.needsExecution = true
 	if entryVersion >= command.EntryVersion4 {
 		// BeginEntry expires orders, which assigns transaction IDs and advances the clock.
 		s.recordRestore(wallTime, 0)

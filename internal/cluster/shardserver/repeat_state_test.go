@@ -97,7 +97,7 @@ func TestLeaderExecutesActionUnderTheArchivedIDOfASessionWithoutReadingTheArchiv
 	}
 }
 
-// Only the leader has the record from its lookup. A replica that replays the entry, or executes it without a delta, reads it.
+// Only the leader has the record from its lookup. Every other replica reads it.
 func TestKnownIssueActionUnderTheIDOfASessionReadsItsRecordOnTheApplyQueue(t *testing.T) {
 	c, location := newLookupCluster(t)
 	open, mint := c.newOpenRequest(location), c.newMint(location, location)

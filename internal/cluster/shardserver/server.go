@@ -37,13 +37,9 @@ type Options struct {
 	Packets routing.PacketSender
 	// SendReturnPaths, if set, is routing.Router.SendReturnPaths.
 	SendReturnPaths func([]routing.Handoff)
-	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
-	Followers Followers
 	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid. Until it is, a leader proposes no entry.
 	IsTimeKnown func() bool
-	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
-	IsBusy func() bool
-	Cache  *store.Cache
+	Cache       *store.Cache
 	// Cluster reaches the leaders of all shards, from which a read fetches its large views.
 	Cluster routing.Cluster
 	// Limits is for the simulator.
@@ -82,12 +78,11 @@ type Stats struct {
 	// that it refused because of overload.
 	ReadCount, RefusedCount uint64
 	// LeaderCommittedCount is the part of CommittedCount that the replica applied as the leader.
-	LeaderCommittedCount uint64
-	// DeltaEntryCount is the part of EntryCount that the replica applied from deltas instead of executing it.
-	EntryCount, DeltaEntryCount uint64
-	PendingCount, PeerCount     int
-	ResidentBytes               int64
-	DirtyBytes                  int64
+	LeaderCommittedCount    uint64
+	EntryCount              uint64
+	PendingCount, PeerCount int
+	ResidentBytes           int64
+	DirtyBytes              int64
 }
 
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
@@ -110,21 +105,18 @@ type Server struct {
 	memoryClaim      memoryClaim
 
 	// leadership and transmitter are 0 and nil unless the replica leads.
-	leadership      replica.Leadership
-	transmitter     *channel.Transmitter
-	waiters         waiterTable
-	handoffs        []routing.Handoff
-	replies         replyBuffer
-	reads           readState
-	queries         queryState
-	checkpoints     checkpointState
-	ticks           tickState
-	probeIndex      int
-	monitor         leaderMonitor
-	deltaSender     deltaSender
-	follower        follower
-	deltaEntryCount uint64
-	closed          bool
+	leadership  replica.Leadership
+	transmitter *channel.Transmitter
+	waiters     waiterTable
+	handoffs    []routing.Handoff
+	replies     replyBuffer
+	reads       readState
+	queries     queryState
+	checkpoints checkpointState
+	ticks       tickState
+	probeIndex  int
+	monitor     leaderMonitor
+	closed      bool
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
 	appliedIndex uint64
 	// splitInput is the split that the leader logs after its next checkpoint.
@@ -317,27 +309,19 @@ func (s *Server) publishStats(entryCount uint64) {
 	s.stats = Stats{
 		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed, LeaderStats: s.monitor.getStats(s.leadership != 0),
 		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
-		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount, DeltaEntryCount: s.deltaEntryCount,
+		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
 	}
 }
 
 // SetLeadership implements replica.Machine.
 func (s *Server) SetLeadership(leadership replica.Leadership) {
-	if leadership != 0 {
-		s.catchUp()
-	}
 	if s.isStopped() {
 		leadership = 0
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
-	if s.leadership != 0 && !s.isStopped() {
-		// The next leader would otherwise have to execute the entries since the last delta.
-		s.sendDelta()
-	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
-	s.startDelta()
 	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)

@@ -62,6 +62,5 @@ func (s *Server) runTick() {
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.proposer)
-	s.sendDeltaIfDue(now)
 	s.monitor.takeSampleIfDue(s.shard, now)
 }

@@ -61,7 +61,7 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 	if l.connection == nil {
 		l.startDial()
 		if l.usesMainLane {
-			return service != platform.ServiceDelta && l.peer.links[laneMain].enqueue(service, parts)
+			return l.peer.links[laneMain].enqueue(service, parts)
 		}
 		if l.failureCount > 0 {
 			return false
@@ -77,14 +77,14 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 	return queued
 }
 
-// fallBackToMainLane moves the frames of a lane without a connection to laneMain, except deltas, which are optional.
+// fallBackToMainLane moves the frames of a lane without a connection to laneMain.
 func (l *link) fallBackToMainLane() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lane == laneMain || l.connection != nil {
 		return
 	}
-	l.usesMainLane, l.queues[platform.ServiceDelta] = true, frameQueue{}
+	l.usesMainLane = true
 	if !l.hasFrames() {
 		return
 	}

@@ -11,7 +11,7 @@ const chunkBytes = 32 << 10
 
 var servicesByPriority = []platform.Service{
 	platform.ServiceStamp, platform.ServiceRaft, platform.ServiceDetour, platform.ServiceClock, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
-	platform.ServiceRelay, platform.ServiceCall, platform.ServiceCatchUp, platform.ServiceDelta, platform.ServiceSnapshot, platform.ServiceLargeReply,
+	platform.ServiceRelay, platform.ServiceCall, platform.ServiceCatchUp, platform.ServiceSnapshot, platform.ServiceLargeReply,
 }
 
 // serviceLimits gives, for each service, the bytes that may wait for one peer, and the bytes that one
@@ -27,7 +27,6 @@ var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceReply:    {16 << 20, 256 << 10},
 	platform.ServiceCall:     {16 << 20, 256 << 10},
 	platform.ServiceCatchUp:  {32 << 20, 1 << 20},
-	platform.ServiceDelta:    {16 << 20, 1 << 20},
 	platform.ServiceSnapshot: {16 << 20, 256 << 10},
 
 	platform.ServiceLargeReply: {32 << 20, 1 << 20},

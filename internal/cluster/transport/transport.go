@@ -61,7 +61,7 @@ type Stats struct {
 // Transport is a platform.Network.
 //
 // Two nodes have no connection until one sends to the other. Both then use that connection, and close
-// it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one,
+// it when it has been idle; nothing is sent on an idle connection. Snapshots and catch-ups have a second one,
 // and large replies a third. Snapshots and large replies use the first while theirs cannot be dialled.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
@@ -160,7 +160,7 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 		return true
 	}
 	selected := laneMain
-	if service == platform.ServiceSnapshot || service == platform.ServiceDelta || service == platform.ServiceCatchUp {
+	if service == platform.ServiceSnapshot || service == platform.ServiceCatchUp {
 		selected = laneSnapshot
 	}
 	if service == platform.ServiceLargeReply {

@@ -79,7 +79,7 @@ func (n *testNetwork) createNode(id platform.NodeID) *testNode {
 	})
 	for _, service := range servicesByPriority {
 		node.Handle(service, func(source platform.NodeID, frame []byte) {
-			if service == platform.ServiceReply || service == platform.ServiceDelta {
+			if service == platform.ServiceReply {
 				frame = bytes.Clone(frame)
 			}
 			node.frames <- receivedFrame{source, service, frame}

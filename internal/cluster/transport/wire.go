@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -111,14 +110,13 @@ func appendFrameHeader(buffer []byte, service platform.Service, length int) []by
 // frameReader decodes the frames of one connection. Small frames are carved from one arena for each
 // service, so they cost no allocation, and a frame that is kept retains only frames of its own service.
 type frameReader struct {
-	source      *bufio.Reader
-	arenas      [serviceCount]arena
-	deltaBuffer []byte
+	source *bufio.Reader
+	arenas [serviceCount]arena
 	// inPayload is set while readFrame reads the payload of a frame that is not a control frame.
 	inPayload bool
 }
 
-// readFrame returns the next frame, which the caller owns. One of ServiceReply or ServiceDelta is valid only
+// readFrame returns the next frame, which the caller owns. One of ServiceReply is valid only
 // until the next call.
 func (r *frameReader) readFrame() (platform.Service, []byte, error) {
 	encoded, err := r.borrowBytes(frameHeaderBytes)
@@ -143,10 +141,6 @@ func (r *frameReader) readFrame() (platform.Service, []byte, error) {
 	switch {
 	case service == platform.ServiceReply && length <= r.source.Size():
 		frame, err = r.borrowBytes(length)
-	case service == platform.ServiceDelta:
-		r.deltaBuffer = slices.Grow(r.deltaBuffer[:0], length)[:length]
-		frame = r.deltaBuffer
-		_, err = io.ReadFull(r.source, frame)
 	default:
 		frame = r.arenas[service].allocate(length)
 		_, err = io.ReadFull(r.source, frame)

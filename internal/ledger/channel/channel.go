@@ -250,14 +250,6 @@ func (s *Set) GetOutboxBytes(shard command.ShardID) int {
 	return 0
 }
 
-// GetTotalOutboxBytes returns the size of all unacknowledged messages.
-func (s *Set) GetTotalOutboxBytes() (sizeBytes int) {
-	for _, p := range s.active {
-		sizeBytes += len(p.outbox) - p.head
-	}
-	return sizeBytes
-}
-
 // HasUnacknowledged reports whether any outbox holds a message.
 func (s *Set) HasUnacknowledged() bool {
 	return slices.ContainsFunc(s.active, func(p *peer) bool { return p.queued > p.acknowledged })

@@ -47,9 +47,7 @@ func (e *Economy) Commit(
 			local.account.inventoryVersion++
 		}
 	}
-	if e.decidedPlan = nil; e.delta.isRecording {
-		e.recordCommit(plan)
-	}
+	e.decidedPlan = nil
 	return deliveredItemID
 }
 

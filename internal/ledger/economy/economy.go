@@ -73,7 +73,6 @@ type Economy struct {
 	fences       hashtable.Table[hashtable.ID, *fence]
 	supply       supplyCounters
 	held         heldRows
-	delta        deltaRecorder
 
 	evaluator    evaluator
 	committer    committer
@@ -137,7 +136,6 @@ func (e *Economy) WriteCheckpoint() (complete bool) { return e.tracker.WriteChec
 func (e *Economy) EndCheckpoint() {
 	e.tracker.EndCheckpoint()
 	e.preloaded.invalidate()
-	e.delta.recordsLoads = false
 	e.supply.evictBlocks()
 	e.evictFences()
 }

@@ -34,8 +34,5 @@ func (a account) addFeeBook(commodity uint32) {
 // AddFeeBook indexes the book of commodity in a local account, outside a transaction. It needs no hold as long as no
 // read includes fee books.
 func (e *Economy) AddFeeBook(accountID uint64, commodity uint32) {
-	recipient := e.getAccount(accountID)
-	if recipient.addFeeBook(commodity); e.delta.isRecording {
-		e.recordCommit(&Plan{legs: []leg{{accountID: accountID, account: recipient}}})
-	}
+	e.getAccount(accountID).addFeeBook(commodity)
 }

@@ -184,9 +184,7 @@ func (e *Economy) setFence(location, opened, draining, revoked uint64, partial p
 		e.fences.Set(hashtable.ID(location), changed)
 	}
 	e.tracker.Modify(&changed.state, changed, 0)
-	if changed.opened, changed.draining, changed.revoked, changed.partial = opened, draining, revoked, partial; e.delta.isRecording {
-		e.delta.fences = codec.AppendBytes(e.delta.fences, changed.AppendValue(nil, nil))
-	}
+	changed.opened, changed.draining, changed.revoked, changed.partial = opened, draining, revoked, partial
 }
 
 // ListOpenSessions returns, in location order, the latest session of each location unless it is draining

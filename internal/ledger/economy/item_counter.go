@@ -38,14 +38,8 @@ func (c *itemCounter) proposeIDs(idCount int, floor uint64) uint64 {
 }
 
 func (e *Economy) confirmIDs(counter *itemCounter) {
-	e.setItemCounter(counter, max(counter.assignedCount, e.identifierFloor)+uint64(counter.tentativeCount))
-}
-
-func (e *Economy) setItemCounter(counter *itemCounter, assignedCount uint64) {
 	e.tracker.Modify(&counter.state, counter, 0)
-	if counter.assignedCount, counter.tentativeCount = assignedCount, 0; e.delta.isRecording {
-		e.delta.itemCounters = codec.AppendUint(codec.AppendUint(e.delta.itemCounters, uint64(counter.slot)), assignedCount)
-	}
+	counter.assignedCount, counter.tentativeCount = max(counter.assignedCount, e.identifierFloor)+uint64(counter.tentativeCount), 0
 }
 
 func (e *Economy) getItemCounter(slot command.Slot) *itemCounter {

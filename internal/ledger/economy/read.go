@@ -15,11 +15,9 @@ import (
 // state of a lease whose session is draining. It changes no replicated state, and must not be called
 // between an Evaluate and its Reserve or Commit.
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
-	loadCount, loads := e.residency.loadCount, e.delta.loads
+	loadCount := e.residency.loadCount
 	result.Accounts = result.Accounts[:0]
 	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
-	// The followers do not need an account that was only read.
-	e.delta.loads = e.delta.loads[:len(loads)]
 	// A leader that only serves reads applies no log entry, after which it would trim.
 	if e.residency.loadCount != loadCount || e.needsEviction() {
 		e.Trim()

@@ -24,15 +24,12 @@ type fragment struct {
 
 // replicaPair is a shard with two replicas that must behave identically. The first never evicts or
 // restarts, and checkpoints at one instant. The second has no memory to spare, preloades, writes its
-// checkpoints while it changes, and restarts. A follower, also with no memory to spare, applies the
-// deltas of the second and must store the same rows.
+// checkpoints while it changes, and restarts.
 type replicaPair struct {
 	t               *testing.T
 	slots           command.SlotRange
 	replicas        [2]*Economy
 	memories        [2]*rows.Memory
-	follower        *Economy
-	followerMemory  *rows.Memory
 	reserved        []*fragment
 	isCheckpointing bool
 	clock           int64
@@ -65,18 +62,7 @@ func newReplicaPair(t *testing.T, slots command.SlotRange) *replicaPair {
 		p.memories[index] = rows.NewMemory()
 		p.replicas[index] = openEconomy(t, p.memories[index], slots, int64(index))
 	}
-	p.followerMemory = rows.NewMemory()
-	p.follower = openEconomy(t, p.followerMemory, slots, 1)
-	p.replicas[1].ResetDelta(true)
 	return p
-}
-
-func (p *replicaPair) transferDelta() {
-	if err := p.follower.ApplyDelta(p.replicas[1].AppendDelta(nil)); err != nil {
-		p.t.Fatal(err)
-	}
-	p.replicas[1].ResetDelta(true)
-	p.follower.Trim()
 }
 
 func (p *replicaPair) evaluate(f *fragment) (Verdict, *meridianv1.Error) {
@@ -127,8 +113,6 @@ func (p *replicaPair) runMaintenance(random *rand.Rand) {
 		p.advanceCheckpoint()
 	case choice < 18:
 		p.restart()
-	case choice < 25:
-		p.transferDelta()
 	case choice < 50:
 		if account := 1 + random.Uint64N(generatedAccountCount); p.replicas[1].isLocal(account) {
 			p.replicas[1].PreloadAccount(account)
@@ -140,8 +124,6 @@ func (p *replicaPair) runMaintenance(random *rand.Rand) {
 
 func (p *replicaPair) advanceCheckpoint() {
 	if p.isCheckpointing = !p.isCheckpointing; p.isCheckpointing {
-		p.transferDelta()
-		p.follower.BeginCheckpoint(p.followerMemory)
 		p.replicas[0].BeginCheckpoint(p.memories[0])
 		finishCheckpoint(p.replicas[0], p.memories[0])
 		p.replicas[1].BeginCheckpoint(p.memories[1])
@@ -150,10 +132,6 @@ func (p *replicaPair) advanceCheckpoint() {
 	finishCheckpoint(p.replicas[1], p.memories[1])
 	if !slices.Equal(listRows(p.memories[0]), listRows(p.memories[1])) {
 		p.t.Fatal("the incremental checkpoint differs from the instant one")
-	}
-	finishCheckpoint(p.follower, p.followerMemory)
-	if !slices.Equal(listRows(p.memories[0]), listRows(p.followerMemory)) {
-		p.t.Fatal("the follower's checkpoint differs from that of the replica whose deltas it applied")
 	}
 }
 
@@ -168,7 +146,6 @@ func (p *replicaPair) checkpointAll() {
 func (p *replicaPair) restart() {
 	p.checkpointAll()
 	p.replicas[1] = openEconomy(p.t, p.memories[1], p.slots, 1)
-	p.replicas[1].ResetDelta(true)
 	for _, f := range p.reserved {
 		encoded := f.plans[1].Append(nil)
 		f.plans[1] = Plan{}

@@ -75,12 +75,6 @@ func (e *Economy) admitAccount(accountID uint64) account {
 		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
 		value = e.loadedValue
 	}
-	e.recordLoad(accountID, value)
-	return e.admitRow(accountID, value)
-}
-
-// admitRow makes accountID resident, given its row, which is empty if none is stored.
-func (e *Economy) admitRow(accountID uint64, value []byte) account {
 	address := e.accounts.states.Allocate(1).Address
 	loaded := account{e.accounts.getState(address), e}
 	loaded.initialize(accountID)

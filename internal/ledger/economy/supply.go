@@ -133,9 +133,6 @@ type supplyCounters struct {
 	tracker     *paged.Tracker
 	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
 	digest      digestRow
-	// delta has the changes since Economy.ResetDelta, if isRecording.
-	delta                         []byte
-	isRecording, hasDigestChanged bool
 }
 
 func (s *supplyCounters) open(reader rows.Reader, tracker *paged.Tracker) error {
@@ -160,9 +157,7 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 }
 
 func (s *supplyCounters) addChange(change supplyChange) {
-	if s.changes[s.changeCount] = change; s.isRecording {
-		s.recordChange(&change)
-	}
+	s.changes[s.changeCount] = change
 	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
 		s.flushChanges()
 	}
@@ -191,7 +186,7 @@ func (s *supplyCounters) flushChanges() {
 }
 
 func (s *supplyCounters) modifyDigest() *digestRow {
-	if s.hasDigestChanged = true; !s.tracker.IsModified(&s.digest.state) {
+	if !s.tracker.IsModified(&s.digest.state) {
 		s.tracker.Modify(&s.digest.state, &s.digest, 0)
 	}
 	return &s.digest

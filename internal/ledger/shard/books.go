@@ -16,21 +16,17 @@ func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, 
 	if refusal != nil {
 		return timestamp, refusal
 	}
-	return timestamp, s.executeOnBook(f, f.id, timestamp, creditLimit)
+	return timestamp, s.executeOnBook(f, timestamp, creditLimit)
 }
 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
-func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
+func (s *Shard) executeOnBook(f *fragment, timestamp, creditLimit int64) *meridianv1.Error {
 	c := &f.command
 	if c.Type == command.TypeRead {
 		s.market.Read(c, &s.scratch.bookView)
 		return nil
 	}
-	refusal := s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
-	if refusal == nil {
-		s.recordBookChange(bookChangeExecute, f.encoded, int64(s.entryVersion), int64(transactionID), timestamp, creditLimit)
-	}
-	return refusal
+	return s.market.Execute(c, f.id, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
 }
 
 // decideOnBook decides another shard's transaction. A book is never queued or reserved, so it never declines.

@@ -56,16 +56,12 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 
 // AppendState appends everything but the accounts and books. Replicas at one log index append equal bytes.
 func (s *Shard) AppendState(buffer []byte) []byte {
-	return s.appendState(buffer, s.sessions.listLocations())
-}
-
-func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 	buffer = appendUints(buffer, stateFormatSectioned, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
 	buffer = s.channels.Append(s.slotMap.Append(buffer))
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
 		buffer = s.split.Append(buffer)
 	}
-	buffer = s.sessions.append(buffer, sessionLocations)
+	buffer = s.sessions.append(buffer)
 	buffer = codec.AppendUint(buffer, uint64(len(s.blockedAccounts)))
 	for _, account := range slices.Sorted(maps.Keys(s.blockedAccounts)) {
 		buffer = appendUints(buffer, account, uint64(s.blockedAccounts[account]))

@@ -20,7 +20,6 @@ func (s *Shard) expireOrders() {
 		return
 	}
 	s.scratch.effects.Reset()
-	s.recordBookChange(bookChangeExpire, nil, s.clock.WallTime())
 	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
 		s.recordOwnTransaction(kindExpiry)
 	}
@@ -39,7 +38,6 @@ func (s *Shard) issueUnexpiredTimestamp(commodity uint32) (int64, *meridianv1.Er
 			return timestamp, newUnavailableError("the book of commodity %d is closing its expired orders", commodity)
 		}
 		limit := maxCount - s.entryExpiryCount
-		s.recordBookChange(bookChangeExpireBook, nil, int64(commodity), timestamp, int64(limit))
 		s.entryExpiryCount += s.market.ExpireBookOrders(commodity, timestamp, limit, &s.scratch.effects)
 		s.recordOwnTransaction(kindExpiry)
 		s.scratch.effects.Reset()

@@ -36,10 +36,8 @@ func (c *testCluster) requireIndexedBook(read Waiter, commodity uint32) {
 func TestFeeScheduleIndexesItsBookInTheRecipient(t *testing.T) {
 	for _, recipientShard := range testShardIDs {
 		c := newTestCluster(t)
-		compareFollowers := c.addFollowers()
 		actor, recipient := c.newAccount(1, 0), c.newAccount(recipientShard, 0)
 		c.execute(c.newFeeSetting(actor, math.MaxUint32, recipient))
-		compareFollowers()
 		c.shards[recipientShard].restart()
 		c.requireIndexedBook(c.submitIndexRead(recipient, true), math.MaxUint32)
 		if view := c.requireCode(c.submitIndexRead(recipient, false), meridianv1.Code_CODE_OK).Read.Accounts[0]; len(view.Orders) > 0 {
@@ -139,21 +137,6 @@ func TestFeeBooksAreIndexedAcrossASplit(t *testing.T) {
 		c.runTicks(30, 1, 2, 3, 4)
 		c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
 	}
-}
-
-func TestDeltasReproduceTheIndexingOfFeeBooks(t *testing.T) {
-	c := newTestCluster(t)
-	compareFollowers := c.addFollowers()
-	c.entryVersion = command.EntryVersion3
-	c.runTicks(1, testShardIDs...)
-	commodity, recipient := c.findCommodity(1), c.newAccount(2, 0)
-	c.submitFeeSettingOfVersion3(c.newFeeSetting(c.newAccount(1, 0), commodity, recipient))
-	compareFollowers()
-	c.upgradeShards()
-	compareFollowers()
-	c.deliverAmong()
-	compareFollowers()
-	c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
 }
 
 func TestFeeScheduleThatWasUndecidedAtTheUpgradeIsRetried(t *testing.T) {

@@ -102,7 +102,7 @@ func (s *Shard) prefetchFreePlans() {
 	}
 }
 
-// trimFreeLists follows each tick and each delta.
+// trimFreeLists follows each tick.
 func (s *Shard) trimFreeLists() {
 	s.freeFragments.Trim()
 	s.freePlans.Trim()

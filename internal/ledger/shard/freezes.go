@@ -124,7 +124,6 @@ func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (is
 			isConfirmed = false
 		case kind == jobCancelOrders:
 			s.market.CloseOrder(item.commodity, item.id, &s.scratch.effects)
-			s.recordBookChange(bookChangeClose, nil, int64(item.commodity), int64(item.id))
 		case s.economy.IsFrozen(item.id):
 			s.freezeJobs.startJob(getCancellationKey(item.id))
 			isConfirmed = false
@@ -139,7 +138,6 @@ func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (is
 func (s *Shard) completeFreezeJob(key freezeJobKey, job *freezeJob) {
 	if key.kind == jobCheckBook {
 		s.market.MarkChecked(uint32(key.subject))
-		s.recordBookChange(bookChangeCheck, nil, int64(key.subject))
 	}
 	for _, held := range job.responses {
 		response := s.beginResponse(held.timestamp)

@@ -114,9 +114,6 @@ func (s *testShard) FindRequest(actor uint64, id command.RequestID) (records []*
 	return records
 }
 
-func (*testShard) ResetDelta(bool)                           {}
-func (*testShard) Delta() []byte                             { return nil }
-func (*testShard) ApplyDelta([]byte) error                   { return nil }
 func (*testShard) PrefetchRequest(uint64, command.RequestID) {}
 func (*testShard) PrefetchTail(int)                          {}
 

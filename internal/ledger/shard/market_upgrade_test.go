@@ -18,7 +18,6 @@ func newVersion2Market(c *testCluster) (m testMarket, frozenAccount uint64) {
 
 func TestEntriesOfVersion2KeepTheirMarketRules(t *testing.T) {
 	c := newTestCluster(t)
-	compareFollowers := c.addFollowers()
 	m, _ := newVersion2Market(c)
 	m.runTicks(2, testShardIDs...)
 	m.requireSaleValue(200)
@@ -27,7 +26,6 @@ func TestEntriesOfVersion2KeepTheirMarketRules(t *testing.T) {
 	if order := m.execute(expired).Action.Order; order.FilledValue != 200 {
 		t.Fatalf("order %v, expected a fill at 200", order)
 	}
-	compareFollowers()
 }
 
 func TestAccountFrozenUnderVersion2DoesNotTrade(t *testing.T) {
@@ -65,24 +63,4 @@ func TestBooksOfVersion2AreCheckedWithoutARequest(t *testing.T) {
 			t.Errorf("shard %d still has the jobs %v", id, s.freezeJobs.listKeys())
 		}
 	}
-}
-
-func TestDeltasReproduceChecksFreezesAndExpiries(t *testing.T) {
-	c := newTestCluster(t)
-	compareFollowers := c.addFollowers()
-	m, _ := newVersion2Market(c)
-	compareFollowers()
-	m.entryVersion = command.EntryVersion3
-	for range 3 {
-		m.tick(3, 50)
-		compareFollowers()
-		m.deliverAmong()
-	}
-	m.expireBids(2500)
-	m.requireSaleValue(100)
-	m.submit(m.newFreeze(m.bidder, true))
-	compareFollowers()
-	m.deliverAmong()
-	compareFollowers()
-	m.requireCancelledCount(3)
 }

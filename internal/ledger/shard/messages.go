@@ -141,7 +141,6 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 		return
 	}
 	s.lookahead.advanceTo(message)
-	s.delta.inputCount++
 	s.executeMessage(source, message)
 }
 

@@ -125,7 +125,6 @@ func TestBlockedAccountDelaysOnlyItsOwnPayable(t *testing.T) {
 	for name, bookShard := range map[string]command.ShardID{"local book": 1, "remote book": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
-			compareFollowers := c.addFollowers()
 			buyer, commodity, payee := c.newAccount(bookShard, 1_000_000), c.findCommodity(bookShard), c.newAccount(2, 0)
 			var blocked []uint64
 			for range command.MaxAccountCount + 1 {
@@ -145,7 +144,6 @@ func TestBlockedAccountDelaysOnlyItsOwnPayable(t *testing.T) {
 			for _, maker := range makers {
 				c.requireBalance(maker, 990)
 			}
-			compareFollowers()
 			c.shards[bookShard].restart()
 			c.deliverAmong()
 			for range 2 {

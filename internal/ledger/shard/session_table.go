@@ -11,7 +11,7 @@ import (
 )
 
 // sessionTable holds the sessions of a shard's locations. Its indexes, which are not replicated state, let a tick
-// visit only the sessions that are due, and a delta hold only those that have changed.
+// visit only the sessions that are due.
 type sessionTable struct {
 	byLocation map[uint64]*session
 	byDueTime  sessionHeap
@@ -19,8 +19,6 @@ type sessionTable struct {
 	postponed map[uint64]struct{}
 	// awaited has the locations of the sessions that may have waiters.
 	awaited map[uint64]struct{}
-	// changed has the locations for the next delta. It is nil unless one is being recorded.
-	changed map[uint64]struct{}
 	// counts has the number of sessions in each sessionPhase.
 	counts [sessionPhaseCount]int
 }
@@ -59,7 +57,7 @@ func newSessionTable() sessionTable {
 
 func (t *sessionTable) listLocations() []uint64 { return slices.Sorted(maps.Keys(t.byLocation)) }
 
-// getOrAdd returns the state of location. The caller passes it to update.
+// getOrAdd returns the state of location. The caller passes it to schedule.
 func (t *sessionTable) getOrAdd(location uint64) *session {
 	state := t.byLocation[location]
 	if state == nil {
@@ -76,23 +74,11 @@ func (t *sessionTable) remove(location uint64) {
 		heap.Remove(&t.byDueTime, state.heapIndex)
 		t.counts[state.phase]--
 		delete(t.byLocation, location)
-		t.recordChange(location)
 	}
 }
 
-func (t *sessionTable) recordChange(location uint64) {
-	if t.changed != nil {
-		t.changed[location] = struct{}{}
-	}
-}
-
-// update follows each change of the replicated fields of state.
-func (t *sessionTable) update(state *session, elapsedMs uint64) {
-	t.recordChange(state.location)
-	t.schedule(state, elapsedMs)
-}
-
-// schedule sets the phase of state, and the time at which a tick must next examine it.
+// schedule sets the phase of state, and the time at which a tick must next examine it. It follows each change of
+// the replicated fields of state.
 func (t *sessionTable) schedule(state *session, elapsedMs uint64) {
 	t.counts[state.phase]--
 	switch {
@@ -132,23 +118,12 @@ func (t *sessionTable) takeDue(elapsedMs uint64, isGraceTick bool) []uint64 {
 	return slices.Compact(locations)
 }
 
-// resetChanges forgets the changes, and starts or stops recording them.
-func (t *sessionTable) resetChanges(isRecording bool) {
-	if !isRecording {
-		t.changed = nil
-	} else if t.changed == nil || len(t.changed) > 0 {
-		t.changed = map[uint64]struct{}{}
-	}
-}
-
-// append appends the sessions of locations. One that the table does not have is encoded with the incarnation 0.
-func (t *sessionTable) append(buffer []byte, locations []uint64) []byte {
+// append appends the sessions in location order.
+func (t *sessionTable) append(buffer []byte) []byte {
+	locations := t.listLocations()
 	buffer = codec.AppendUint(buffer, uint64(len(locations)))
 	for _, location := range locations {
 		state := t.byLocation[location]
-		if state == nil {
-			state = &session{}
-		}
 		buffer = appendUints(buffer, location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,
 			state.confirmationDeadlineMs, uint64(len(state.unconfirmed)))
 		for _, shard := range state.unconfirmed {
@@ -158,7 +133,7 @@ func (t *sessionTable) append(buffer []byte, locations []uint64) []byte {
 	return buffer
 }
 
-// read applies what append wrote. An elapsedMs that is too low only makes the next tick examine more sessions.
+// read applies what append wrote.
 func (t *sessionTable) read(reader *codec.Reader, elapsedMs uint64) {
 	for range reader.Count() {
 		state := t.getOrAdd(reader.Uint())
@@ -167,8 +142,6 @@ func (t *sessionTable) read(reader *codec.Reader, elapsedMs uint64) {
 		for range reader.Count() {
 			state.unconfirmed = append(state.unconfirmed, command.ShardID(reader.Uint()))
 		}
-		if t.schedule(state, elapsedMs); state.opened == 0 {
-			t.remove(state.location)
-		}
+		t.schedule(state, elapsedMs)
 	}
 }

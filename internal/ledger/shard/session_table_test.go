@@ -20,17 +20,6 @@ func newRenewal(session *meridianv1.Session) *meridianv1.Request {
 	return &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
 }
 
-func TestDeltaHoldsOnlyChangedSessions(t *testing.T) {
-	c := newTestCluster(t)
-	sessions := c.openSessions(1000, func() uint32 { return 0 })
-	c.shards[1].Shard.ResetDelta(true)
-	c.execute(newRenewal(sessions[0]))
-	c.tick(1, 50)
-	if size := len(c.shards[1].AppendDelta(nil)); size == 0 || size > len(sessions) {
-		t.Fatalf("a delta of %d bytes for one renewal, expected under a byte for each of the %d sessions", size, len(sessions))
-	}
-}
-
 func TestTickFindsWhatAScanOfAllSessionsFinds(t *testing.T) {
 	c, random := newTestCluster(t), rand.New(rand.NewPCG(1, 2))
 	sessions, s := c.openSessions(200, func() uint32 { return 1000 + random.Uint32N(4000) }), c.shards[1]

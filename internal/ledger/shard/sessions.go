@@ -127,7 +127,7 @@ func (s *Shard) extendSession(state *session) {
 		state.timeoutMs = min(state.timeoutMs, command.MaxSessionTimeoutMilliseconds)
 		state.expiryMs = s.elapsedMs + MaxTickMs + state.timeoutMs
 	}
-	s.sessions.update(state, s.elapsedMs)
+	s.sessions.schedule(state, s.elapsedMs)
 }
 
 // closeSession revokes the named incarnation. Closing twice succeeds. Before command.EntryVersion4, the incarnation 0
@@ -174,7 +174,7 @@ func (s *Shard) broadcastFence(location uint64, state *session) {
 
 func (s *Shard) sendFence(destination command.ShardID, location uint64, state *session) {
 	state.unconfirmed = append(state.unconfirmed, destination)
-	s.sessions.update(state, s.elapsedMs)
+	s.sessions.schedule(state, s.elapsedMs)
 	fence := pendingFence{source: s.id, location: location, opened: state.opened, revoked: state.revoked}
 	if destination == s.id {
 		s.handleFence(fence)
@@ -194,7 +194,7 @@ func (s *Shard) handleFenceConfirmed(fence pendingFence) {
 		return
 	}
 	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
-	s.sessions.update(state, s.elapsedMs)
+	s.sessions.schedule(state, s.elapsedMs)
 	s.awaitConfirmations(fence.location, state, sessionWaiter{})
 }
 

@@ -48,7 +48,6 @@ func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	c := &f.command
 	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
 	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
-	s.recordBookChange(bookChangeSettle, f.encoded, s.scratch.amounts...)
 	s.release(f)
 	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
 	s.recordEffects(c, f.id, timestamp)
@@ -103,10 +102,5 @@ func readAccounts(reader *codec.Reader) (accounts []uint64) {
 // setPayablesAside keeps the payables that the settlement f has for accounts out of the next one, which need not wait for a tick.
 func (s *Shard) setPayablesAside(f *fragment, accounts []uint64) {
 	s.market.SetPayablesAside(&f.command, accounts)
-	numbers := make([]int64, len(accounts))
-	for index, account := range accounts {
-		numbers[index] = int64(account)
-	}
-	s.recordBookChange(bookChangeSetAside, f.encoded, numbers...)
 	s.settleAgain = append(s.settleAgain, f.settlementShard)
 }

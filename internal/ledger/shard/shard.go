@@ -36,11 +36,6 @@ type History interface {
 	// PrefetchRequest and PrefetchTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
 	PrefetchRequest(actor uint64, id command.RequestID)
 	PrefetchTail(recordCount int)
-	// ResetDelta forgets the recorded appends, and starts or stops recording.
-	ResetDelta(isRecording bool)
-	// Delta returns the recorded appends, and ApplyDelta repeats them on another replica.
-	Delta() []byte
-	ApplyDelta(delta []byte) error
 }
 
 // Observer receives what only the leader acts on. Its methods may call the Shard's read methods.
@@ -151,8 +146,6 @@ type Shard struct {
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
 	counters       Counters
-	delta          deltaRecorder
-	suspended      suspendedState
 	freeFragments  freelist.List[fragment]
 	freePlans      freelist.List[economy.Plan]
 	lookahead      Lookahead
@@ -246,7 +239,6 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
 func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	s.lookahead.advanceTo(encoded)
-	s.delta.inputCount++
 	f, err := s.decodeFragment(encoded)
 	switch c := &f.command; {
 	case err != nil:
@@ -342,7 +334,10 @@ func (s *Shard) SlotMap() *command.SlotMap { return s.slotMap }
 func (s *Shard) Counters() Counters { return s.counters }
 
 // PendingCount returns the number of undecided transactions.
-func (s *Shard) PendingCount() int { return s.fragments.Len() + s.suspended.pendingCount }
+func (s *Shard) PendingCount() int { return s.fragments.Len() }
+
+// HasUndecidedActions reports whether an action that this shard coordinates may still commit.
+func (s *Shard) HasUndecidedActions() bool { return s.attempts.Len() > 0 }
 
 // SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
 // take up to half of it, and the accounts get what the books leave.

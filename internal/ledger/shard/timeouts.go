@@ -29,7 +29,6 @@ const (
 func (s *Shard) ApplyTick(elapsedMs uint64) {
 	if (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs {
 		s.market.RetryPayables()
-		s.recordBookChange(bookChangeRetry, nil)
 		s.retryFeeBookRequest()
 	}
 	s.elapsedMs += elapsedMs

@@ -65,9 +65,6 @@ type CoreOptions struct {
 	// HasMetPeers, AwaitsFormation and MeasureUsage are those of topology.Options.
 	HasMetPeers, AwaitsFormation bool
 	MeasureUsage                 func(*meridianv1.NodeUsage)
-	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
-	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
-	FollowersExecute bool
 	// Fence is that of detour.Network.
 	Fence detour.Fence
 	// LogMirror is that of replica.HostOptions.
@@ -122,7 +119,6 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
-	options.Network.Handle(platform.ServiceDelta, c.receiveDelta)
 
 	var isWaitingForSpace func() bool
 	if c.machineFS = options.FS; options.MachineFS != nil {
@@ -231,9 +227,6 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	options.SendReturnPaths = c.router.SendReturnPaths
-	if !c.options.FollowersExecute {
-		options.Followers = (*followerLink)(c)
-	}
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {
 		return nil, checkpoint, err

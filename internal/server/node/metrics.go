@@ -59,7 +59,6 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addCounter("shard_actions_rejected_total", "Actions rejected by a guard. Every replica counts them.", stats.RejectedCount)
 		writer.addCounter("shard_attempts_abandoned_total", "Attempts that ended with no result. Every replica counts them.", stats.AbandonedCount)
 		writer.addCounter("shard_entries_total", "Log entries applied.", stats.EntryCount)
-		writer.addCounter("shard_delta_entries_total", "Log entries applied from the leader's deltas instead of being executed.", stats.DeltaEntryCount)
 		writer.addGauge("shard_pending_transactions", "Undecided transactions.", float64(stats.PendingCount))
 		writer.addGauge("shard_sessions", "Sessions that are live or whose end is not confirmed by every shard. 0 on a follower.", float64(stats.SessionCount))
 		writer.addCounter("shard_sessions_expired_total", "Sessions that expired for lack of renewals while this replica led.", stats.ExpiredSessionCount)

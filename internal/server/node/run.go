@@ -247,8 +247,7 @@ func (p *process) openCore() (err error) {
 		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart, Fence: p.lineages,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
-	options.Shards.IsBusy = pacing.AreProcessorsBusy
-	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
+	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy
 	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
 	if p.positions != nil {
 		options.Positions = p.positions

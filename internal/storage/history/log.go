@@ -21,7 +21,7 @@ import (
 // encoding of a shorter one has already removed what such a compressor would find.
 const minCompressedBytes = 1024
 
-// maxSpareBufferCount is more than the buffers that one delta fills.
+// maxSpareBufferCount is more than the buffers that one batch of entries fills.
 const maxSpareBufferCount = 16
 
 // Log is the history of one replica.
@@ -77,7 +77,6 @@ type Log struct {
 	hasNewJobs       bool
 	body, compressed []byte
 	requestView      View
-	delta            deltaRecorder
 
 	// jobMutex is held while jobs run, and protects these fields.
 	jobMutex sync.Mutex
@@ -110,16 +109,8 @@ func (l *Log) Append(record *meridianv1.TransactionRecord) {
 		}
 	}
 	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
-	if isLate = l.indexRecord(record, address, isLate); l.delta.isRecording {
-		l.delta.recordFrame(GetPosition(record), flags, body, l.memtable)
-	}
-	l.finishAppend(record.Timestamp, isLate)
-}
-
-// finishAppend follows the indexing of a record, which has a posting in indexLate if isLate.
-func (l *Log) finishAppend(timestamp int64, isLate bool) {
-	if isLate {
-		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-timestamp)
+	if l.indexRecord(record, address, isLate) {
+		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-record.Timestamp)
 	}
 	if l.memtable.postingCount >= l.freezePostingCount || l.tail.pageNumber >= l.freezePageNumber {
 		l.freezeMemtable()

@@ -107,7 +107,6 @@ func (l *ledgerSystem) startNode(n *node) error {
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
-	shards.IsBusy = func() bool { return process.Random()%4 > 0 }
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
 		if process.IsAlive() {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
@@ -122,7 +121,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
-		FollowersExecute: drawElement(l.random, false, false, true), LogMirror: n.checker.Mirror,
+		LogMirror:       n.checker.Mirror,
 		WrapNetwork:     func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})

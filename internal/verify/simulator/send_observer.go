@@ -51,8 +51,6 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 		}
 		o.checkConfigurations()
 	case s.observer.skipsEntries:
-	case service == platform.ServiceDelta:
-		s.outputs.CheckDelta(o.frame)
 	case service == platform.ServiceChannel:
 		reader := codec.NewReader(o.frame)
 		destinationShard, packet := command.ShardID(reader.Uint()), reader.Rest()

@@ -72,9 +72,6 @@ type Store struct {
 	pages hashtable.Table[Prefix, []pageReference]
 	// decodedExtensions is the scratch space of block.readFrom.
 	decodedExtensions []byte
-	// decodedChanges is the scratch space of a DeltaReader.
-	decodedChanges [64]change
-	delta          deltaRecorder
 	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
 	// reuses the object, because a checkpoint may write a key only once.
 	deleted map[pageID]*page

@@ -98,7 +98,6 @@ func (r *Root) IsEmpty() bool { return r.tail.getRecordCount() == 0 && r.tail.lo
 
 // ClearMarks unmarks every record in O(1).
 func (t Tree) ClearMarks() {
-	Cursor{tree: t}.recordChange(changeClearMarks, nil)
 	t.markGeneration++
 }
 
@@ -200,7 +199,6 @@ func (c Cursor) IsMarked() bool {
 // Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
 // keep its position: Key.Low may change in a tree whose keys all differ in High.
 func (c Cursor) Replace(record Record) {
-	c.recordChange(changeReplace, &record)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().setRecord(c.tree.store, c.getSlot(), &record)
@@ -216,7 +214,6 @@ func (c Cursor) modifyPage() {
 // SetMarked sets the mark of the record at the cursor.
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
-		c.recordChange(changeToggleMark, nil)
 		c.modifyPage()
 		c.getBlock().refreshMarks(c.tree.store, c.tree.markGeneration)
 		c.getSlot().tag ^= markBit
@@ -226,7 +223,6 @@ func (c Cursor) SetMarked(marked bool) {
 // Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
 // It returns the position of the new record.
 func (c Cursor) Insert(record Record) Cursor {
-	c.recordChange(changeInsert, &record)
 	c.modifyPage()
 	if c.getBlock().getRecordCount() == PageCapacity {
 		c.splitPage()
@@ -263,7 +259,6 @@ func (c Cursor) replaceBlock(content block) {
 
 // Delete removes the record at the cursor.
 func (c Cursor) Delete() {
-	c.recordChange(changeDelete, nil)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().remove(c.tree.store, c.index)

@@ -4,13 +4,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// OutputChecker checks that the replies, channel packets and deltas of shards follow from committed entries: those
+// OutputChecker checks that the replies and channel packets of shards follow from committed entries: those
 // that have passed Process.CheckApply.
 type OutputChecker struct {
 	checker          *Checker
@@ -51,19 +50,8 @@ func (o *OutputChecker) RecordPacket(destination command.ShardID, packet []byte)
 
 // CheckExecution checks an entry that a shard has executed, before it sends what the entry caused.
 func (o *OutputChecker) CheckExecution(shard command.ShardID, index uint64) {
-	o.checkCommitted("execution", shard, index)
-}
-
-// CheckDelta checks a ServiceDelta frame.
-func (o *OutputChecker) CheckDelta(frame []byte) {
-	reader := codec.NewReader(frame)
-	shard, _, lastIndex := reader.Uint(), reader.Uint(), reader.Uint()
-	o.checkCommitted("delta", command.ShardID(shard), lastIndex)
-}
-
-func (o *OutputChecker) checkCommitted(output string, shard command.ShardID, index uint64) {
 	if committedIndex := o.checker.GetCommittedIndex(replica.GroupID(shard)); index > committedIndex {
-		o.checker.fail("shard %d: %s of index %d, but the log is committed up to index %d", shard, output, index, committedIndex)
+		o.checker.fail("shard %d: execution of index %d, but the log is committed up to index %d", shard, index, committedIndex)
 	}
 }
 

@@ -35,8 +35,6 @@ func TestOutputsNeedCommittedEntries(t *testing.T) {
 		"committed reply":          {func(o *OutputChecker) { o.CheckReply(encodeCommand(1), success) }, ""},
 		"refusal":                  {func(o *OutputChecker) { o.CheckReply(encodeCommand(2), refusal) }, ""},
 		"uncommitted reply":        {func(o *OutputChecker) { o.CheckReply(encodeCommand(2), success) }, "no committed entry"},
-		"committed delta":          {func(o *OutputChecker) { o.CheckDelta(encodeNumbers(1, 3, 5)) }, ""},
-		"uncommitted delta":        {func(o *OutputChecker) { o.CheckDelta(encodeNumbers(1, 3, 6)) }, "delta of index 6"},
 		"uncommitted execution":    {func(o *OutputChecker) { o.CheckExecution(1, 6) }, "execution of index 6"},
 		"retransmission":           {func(o *OutputChecker) { o.CheckPacket(2, encodePacket(1, 7, 1, "sent")) }, ""},
 		"early acknowledgement":    {func(o *OutputChecker) { o.CheckPacket(2, encodePacket(1, 8, 1, "sent")) }, "acknowledges message 8"},

@@ -110,7 +110,7 @@ func (p *Process) sendTo(target *Node, service platform.Service, parts [][]byte)
 		}
 		switch handler := receiver.handlers[service]; {
 		case handler == nil:
-		case service == platform.ServiceReply || service == platform.ServiceDelta:
+		case service == platform.ServiceReply:
 			// The real transport reuses the memory of these frames.
 			borrowed := slices.Clone(frame)
 			handler(source, borrowed)

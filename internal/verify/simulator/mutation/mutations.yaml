@@ -144,30 +144,6 @@
   file: internal/ledger/shard/session_table.go
   original: "location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,"
   mutated: "location, state.opened, state.revoked, state.timeoutMs, 0,"
-- name: delta-omits-fence
-  expected_violation: "stored row"
-  target: ledger
-  file: internal/ledger/economy/delta.go
-  original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked, changed.partial)"
-  mutated: ""
-- name: delta-omits-inventory-version
-  expected_violation: "stored row"
-  target: ledger
-  file: internal/ledger/economy/delta.go
-  original: "if changed.readScalars(&fields); fields.Err() != nil {"
-  mutated: "changed.readScalars(&fields); if changed.inventoryVersion = 0; fields.Err() != nil {"
-- name: delta-omits-request-id
-  expected_violation: "has digest"
-  target: ledger
-  file: internal/storage/history/delta.go
-  original: "l.recentRequests.addKey(key)"
-  mutated: "_ = key"
-- name: checkpoint-omits-waiting-entries
-  expected_violation: "has digest"
-  target: ledger
-  file: internal/cluster/shardserver/checkpoint.go
-  original: "s.catchUp()"
-  mutated: "s.resumeShard()"
 - name: book-keeps-expired-orders
   expected_violation: "shows the expired order"
   test: TestExpiredOrdersAreNotReadAmendedOrCancelled
