@@ -40,6 +40,8 @@ const (
 	DeferredRequestsField = 2
 	// IsBusyField is the number of ResponseBatch.is_busy.
 	IsBusyField = 2
+	// NotificationsField is the number of ResponseBatch.notifications.
+	NotificationsField = 3
 )
 
 // ErrMalformed reports bytes that are not a valid encoding of the expected message.

@@ -79,6 +79,13 @@ const (
 	EffectType_EFFECT_TYPE_SESSION_REVOKED EffectType = 36
 	// account, locations.
 	EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET EffectType = 37
+	// A ".settlement" reports each fill of the account's resting orders once, in the order of the book: account, commodity,
+	// order_id, side, price, quantity, amount (the sale fee, which only a seller pays), remaining_quantity (0 if the order is
+	// closed), attributes (its metadata). Consecutive fills of one order at one price are added up. The effect changes
+	// nothing: the proceeds arrive with EFFECT_TYPE_MONEY_FROM_MARKET or EFFECT_TYPE_ITEM_FROM_MARKET.
+	EffectType_EFFECT_TYPE_FILL_REPORTED EffectType = 38
+	// The same for an order that the ledger closed, because it expired or its account was frozen. quantity is its remainder.
+	EffectType_EFFECT_TYPE_EXPIRY_REPORTED EffectType = 39
 	// Book effects (50 and above) all set commodity. Those of a resting order (50 to 54) also set attributes to its
 	// metadata, and container_id to its delivery_container_id.
 	// An order now rests behind the others at its price: account, order_id, side, price, quantity, expire_time.
@@ -141,6 +148,8 @@ var (
 		35: "EFFECT_TYPE_ACCOUNT_FROZEN",
 		36: "EFFECT_TYPE_SESSION_REVOKED",
 		37: "EFFECT_TYPE_DRAW_LOCATIONS_SET",
+		38: "EFFECT_TYPE_FILL_REPORTED",
+		39: "EFFECT_TYPE_EXPIRY_REPORTED",
 		50: "EFFECT_TYPE_ORDER_RESTED",
 		51: "EFFECT_TYPE_ORDER_FILLED",
 		52: "EFFECT_TYPE_ORDER_CANCELLED",
@@ -180,6 +189,8 @@ var (
 		"EFFECT_TYPE_ACCOUNT_FROZEN":      35,
 		"EFFECT_TYPE_SESSION_REVOKED":     36,
 		"EFFECT_TYPE_DRAW_LOCATIONS_SET":  37,
+		"EFFECT_TYPE_FILL_REPORTED":       38,
+		"EFFECT_TYPE_EXPIRY_REPORTED":     39,
 		"EFFECT_TYPE_ORDER_RESTED":        50,
 		"EFFECT_TYPE_ORDER_FILLED":        51,
 		"EFFECT_TYPE_ORDER_CANCELLED":     52,
@@ -419,34 +430,35 @@ func (x *TransactionRecord) GetRestoreId() uint32 {
 }
 
 type Effect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          EffectType             `protobuf:"varint,1,opt,name=type,proto3,enum=meridian.v1.EffectType" json:"type,omitempty"`
-	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
-	Counterparty  uint64                 `protobuf:"varint,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
-	ItemId        uint64                 `protobuf:"varint,4,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	ItemType      uint32                 `protobuf:"varint,5,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
-	Quantity      int64                  `protobuf:"varint,6,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	ContainerId   uint64                 `protobuf:"varint,7,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	Attributes    []byte                 `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	RelatedItemId uint64                 `protobuf:"varint,10,opt,name=related_item_id,json=relatedItemId,proto3" json:"related_item_id,omitempty"`
-	Currency      uint32                 `protobuf:"varint,11,opt,name=currency,proto3" json:"currency,omitempty"`
-	Amount        int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`
-	Commodity     uint32                 `protobuf:"varint,13,opt,name=commodity,proto3" json:"commodity,omitempty"`
-	OrderId       uint64                 `protobuf:"varint,14,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Price         int64                  `protobuf:"varint,15,opt,name=price,proto3" json:"price,omitempty"`
-	Side          Side                   `protobuf:"varint,16,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
-	ExpireTime    int64                  `protobuf:"varint,17,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	Key           uint64                 `protobuf:"varint,18,opt,name=key,proto3" json:"key,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Flag          bool                   `protobuf:"varint,20,opt,name=flag,proto3" json:"flag,omitempty"`
-	ItemIds       []uint64               `protobuf:"varint,21,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
-	Items         *ItemColumns           `protobuf:"bytes,22,opt,name=items,proto3" json:"items,omitempty"`
-	FirstSlot     uint32                 `protobuf:"varint,23,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot      uint32                 `protobuf:"varint,24,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	Locations     []*LocationRange       `protobuf:"bytes,25,rep,name=locations,proto3" json:"locations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Type              EffectType             `protobuf:"varint,1,opt,name=type,proto3,enum=meridian.v1.EffectType" json:"type,omitempty"`
+	Account           uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Counterparty      uint64                 `protobuf:"varint,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	ItemId            uint64                 `protobuf:"varint,4,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	ItemType          uint32                 `protobuf:"varint,5,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
+	Quantity          int64                  `protobuf:"varint,6,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	ContainerId       uint64                 `protobuf:"varint,7,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
+	Version           uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes        []byte                 `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	RelatedItemId     uint64                 `protobuf:"varint,10,opt,name=related_item_id,json=relatedItemId,proto3" json:"related_item_id,omitempty"`
+	Currency          uint32                 `protobuf:"varint,11,opt,name=currency,proto3" json:"currency,omitempty"`
+	Amount            int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`
+	Commodity         uint32                 `protobuf:"varint,13,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	OrderId           uint64                 `protobuf:"varint,14,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Price             int64                  `protobuf:"varint,15,opt,name=price,proto3" json:"price,omitempty"`
+	Side              Side                   `protobuf:"varint,16,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
+	ExpireTime        int64                  `protobuf:"varint,17,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Key               uint64                 `protobuf:"varint,18,opt,name=key,proto3" json:"key,omitempty"`
+	Epoch             uint64                 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Flag              bool                   `protobuf:"varint,20,opt,name=flag,proto3" json:"flag,omitempty"`
+	ItemIds           []uint64               `protobuf:"varint,21,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
+	Items             *ItemColumns           `protobuf:"bytes,22,opt,name=items,proto3" json:"items,omitempty"`
+	FirstSlot         uint32                 `protobuf:"varint,23,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot          uint32                 `protobuf:"varint,24,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Locations         []*LocationRange       `protobuf:"bytes,25,rep,name=locations,proto3" json:"locations,omitempty"`
+	RemainingQuantity int64                  `protobuf:"varint,26,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -652,6 +664,13 @@ func (x *Effect) GetLocations() []*LocationRange {
 		return x.Locations
 	}
 	return nil
+}
+
+func (x *Effect) GetRemainingQuantity() int64 {
+	if x != nil {
+		return x.RemainingQuantity
+	}
+	return 0
 }
 
 // Position is a point in the serial order.
@@ -1216,7 +1235,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05error\x18\x10 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12 \n" +
 	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x1e \x01(\rR\trestoreId\"\x92\x06\n" +
+	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xc1\x06\n" +
 	"\x06Effect\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.meridian.v1.EffectTypeR\x04type\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\"\n" +
@@ -1247,7 +1266,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x17 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\x128\n" +
-	"\tlocations\x18\x19 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\"\x93\x01\n" +
+	"\tlocations\x18\x19 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\x12-\n" +
+	"\x12remaining_quantity\x18\x1a \x01(\x03R\x11remainingQuantity\"\x93\x01\n" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
@@ -1289,7 +1309,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +
 	"\vrecord_part\x18\x03 \x01(\fR\n" +
-	"recordPart*\x93\t\n" +
+	"recordPart*\xd3\t\n" +
 	"\n" +
 	"EffectType\x12\x1b\n" +
 	"\x17EFFECT_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1318,7 +1338,9 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x1aEFFECT_TYPE_LEASE_RETURNED\x10\"\x12\x1e\n" +
 	"\x1aEFFECT_TYPE_ACCOUNT_FROZEN\x10#\x12\x1f\n" +
 	"\x1bEFFECT_TYPE_SESSION_REVOKED\x10$\x12\"\n" +
-	"\x1eEFFECT_TYPE_DRAW_LOCATIONS_SET\x10%\x12\x1c\n" +
+	"\x1eEFFECT_TYPE_DRAW_LOCATIONS_SET\x10%\x12\x1d\n" +
+	"\x19EFFECT_TYPE_FILL_REPORTED\x10&\x12\x1f\n" +
+	"\x1bEFFECT_TYPE_EXPIRY_REPORTED\x10'\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_RESTED\x102\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_FILLED\x103\x12\x1f\n" +
 	"\x1bEFFECT_TYPE_ORDER_CANCELLED\x104\x12\x1d\n" +

@@ -109,6 +109,7 @@ func (m *Effect) CloneVT() *Effect {
 	r.Items = m.Items.CloneVT()
 	r.FirstSlot = m.FirstSlot
 	r.LastSlot = m.LastSlot
+	r.RemainingQuantity = m.RemainingQuantity
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -518,6 +519,9 @@ func (this *Effect) EqualVT(that *Effect) bool {
 				return false
 			}
 		}
+	}
+	if this.RemainingQuantity != that.RemainingQuantity {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -988,6 +992,13 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingQuantity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingQuantity))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Locations) > 0 {
 		for iNdEx := len(m.Locations) - 1; iNdEx >= 0; iNdEx-- {
@@ -1800,6 +1811,9 @@ func (m *Effect) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RemainingQuantity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingQuantity))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3227,6 +3241,25 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingQuantity", wireType)
+			}
+			m.RemainingQuantity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingQuantity |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

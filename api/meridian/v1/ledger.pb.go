@@ -80,7 +80,9 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The node gets so many messages that forwarding is cheaper than more of them: send each batch whole, to one
 	// node, for the next two seconds. It is set only on a stream that has sent GetRoutes.
-	IsBusy        bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// Set only on a stream that has sent Subscribe.
+	Notifications []*NotificationBatch `protobuf:"bytes,3,rep,name=notifications,proto3" json:"notifications,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *ResponseBatch) GetIsBusy() bool {
 	return false
 }
 
+func (x *ResponseBatch) GetNotifications() []*NotificationBatch {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and copied to the response.
@@ -149,6 +158,7 @@ type Request struct {
 	//	*Request_GetTransaction
 	//	*Request_GetProvenance
 	//	*Request_GetRoutes
+	//	*Request_Subscribe
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -313,6 +323,15 @@ func (x *Request) GetGetRoutes() *GetRoutes {
 	return nil
 }
 
+func (x *Request) GetSubscribe() *Subscribe {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Subscribe); ok {
+			return x.Subscribe
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -365,6 +384,10 @@ type Request_GetRoutes struct {
 	GetRoutes *GetRoutes `protobuf:"bytes,14,opt,name=get_routes,json=getRoutes,proto3,oneof"`
 }
 
+type Request_Subscribe struct {
+	Subscribe *Subscribe `protobuf:"bytes,15,opt,name=subscribe,proto3,oneof"`
+}
+
 func (*Request_Action) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
@@ -388,6 +411,8 @@ func (*Request_GetTransaction) isRequest_Body() {}
 func (*Request_GetProvenance) isRequest_Body() {}
 
 func (*Request_GetRoutes) isRequest_Body() {}
+
+func (*Request_Subscribe) isRequest_Body() {}
 
 // Response has error, or else the field that answers the request.
 type Response struct {
@@ -954,13 +979,14 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x1emeridian/v1/notification.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
-	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"]\n" +
+	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"\xa3\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\x12\x17\n" +
-	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\x99\x06\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12D\n" +
+	"\rnotifications\x18\x03 \x03(\v2\x1e.meridian.v1.NotificationBatchR\rnotifications\"\xd1\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -979,7 +1005,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fget_transaction\x18\f \x01(\v2\x1b.meridian.v1.GetTransactionH\x00R\x0egetTransaction\x12C\n" +
 	"\x0eget_provenance\x18\r \x01(\v2\x1a.meridian.v1.GetProvenanceH\x00R\rgetProvenance\x127\n" +
 	"\n" +
-	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutesB\x06\n" +
+	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutes\x126\n" +
+	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribeB\x06\n" +
 	"\x04body\"\xfc\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
@@ -1024,11 +1051,12 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0eleader_indexes\x18\x04 \x03(\rR\rleaderIndexes\x12\x1f\n" +
 	"\vown_address\x18\x05 \x01(\tR\n" +
 	"ownAddress\x12\"\n" +
-	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs2\xc0\x01\n" +
+	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs2\x8b\x02\n" +
 	"\x06Ledger\x12E\n" +
 	"\bExchange\x12\x19.meridian.v1.RequestBatch\x1a\x1a.meridian.v1.ResponseBatch(\x010\x01\x123\n" +
 	"\x04Call\x12\x14.meridian.v1.Request\x1a\x15.meridian.v1.Response\x12:\n" +
-	"\x04Feed\x12\x18.meridian.v1.FeedRequest\x1a\x16.meridian.v1.FeedBatch0\x01B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x04Feed\x12\x18.meridian.v1.FeedRequest\x1a\x16.meridian.v1.FeedBatch0\x01\x12I\n" +
+	"\rNotifications\x12\x16.meridian.v1.Subscribe\x1a\x1e.meridian.v1.NotificationBatch0\x01B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_ledger_proto_rawDescOnce sync.Once
@@ -1055,63 +1083,69 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*SessionResult)(nil),     // 8: meridian.v1.SessionResult
 	(*GetRoutes)(nil),         // 9: meridian.v1.GetRoutes
 	(*Routes)(nil),            // 10: meridian.v1.Routes
-	(*Action)(nil),            // 11: meridian.v1.Action
-	(*Read)(nil),              // 12: meridian.v1.Read
-	(*ListOrders)(nil),        // 13: meridian.v1.ListOrders
-	(*GetItem)(nil),           // 14: meridian.v1.GetItem
-	(*ListHistory)(nil),       // 15: meridian.v1.ListHistory
-	(*GetTransaction)(nil),    // 16: meridian.v1.GetTransaction
-	(*GetProvenance)(nil),     // 17: meridian.v1.GetProvenance
-	(*Error)(nil),             // 18: meridian.v1.Error
-	(*ActionResult)(nil),      // 19: meridian.v1.ActionResult
-	(*ReadResult)(nil),        // 20: meridian.v1.ReadResult
-	(*OrderList)(nil),         // 21: meridian.v1.OrderList
-	(*ItemLocation)(nil),      // 22: meridian.v1.ItemLocation
-	(*HistoryPage)(nil),       // 23: meridian.v1.HistoryPage
-	(*TransactionRecord)(nil), // 24: meridian.v1.TransactionRecord
-	(*Session)(nil),           // 25: meridian.v1.Session
-	(*FeedRequest)(nil),       // 26: meridian.v1.FeedRequest
-	(*FeedBatch)(nil),         // 27: meridian.v1.FeedBatch
+	(*NotificationBatch)(nil), // 11: meridian.v1.NotificationBatch
+	(*Action)(nil),            // 12: meridian.v1.Action
+	(*Read)(nil),              // 13: meridian.v1.Read
+	(*ListOrders)(nil),        // 14: meridian.v1.ListOrders
+	(*GetItem)(nil),           // 15: meridian.v1.GetItem
+	(*ListHistory)(nil),       // 16: meridian.v1.ListHistory
+	(*GetTransaction)(nil),    // 17: meridian.v1.GetTransaction
+	(*GetProvenance)(nil),     // 18: meridian.v1.GetProvenance
+	(*Subscribe)(nil),         // 19: meridian.v1.Subscribe
+	(*Error)(nil),             // 20: meridian.v1.Error
+	(*ActionResult)(nil),      // 21: meridian.v1.ActionResult
+	(*ReadResult)(nil),        // 22: meridian.v1.ReadResult
+	(*OrderList)(nil),         // 23: meridian.v1.OrderList
+	(*ItemLocation)(nil),      // 24: meridian.v1.ItemLocation
+	(*HistoryPage)(nil),       // 25: meridian.v1.HistoryPage
+	(*TransactionRecord)(nil), // 26: meridian.v1.TransactionRecord
+	(*Session)(nil),           // 27: meridian.v1.Session
+	(*FeedRequest)(nil),       // 28: meridian.v1.FeedRequest
+	(*FeedBatch)(nil),         // 29: meridian.v1.FeedBatch
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
 	2,  // 1: meridian.v1.RequestBatch.deferred_requests:type_name -> meridian.v1.Request
 	3,  // 2: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
-	11, // 3: meridian.v1.Request.action:type_name -> meridian.v1.Action
-	12, // 4: meridian.v1.Request.read:type_name -> meridian.v1.Read
-	4,  // 5: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
-	5,  // 6: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
-	6,  // 7: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
-	7,  // 8: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
-	13, // 9: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
-	14, // 10: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
-	15, // 11: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
-	16, // 12: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
-	17, // 13: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
-	9,  // 14: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
-	18, // 15: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	19, // 16: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	20, // 17: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 18: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	21, // 19: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	22, // 20: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	23, // 21: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	24, // 22: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	10, // 23: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
-	25, // 24: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	25, // 25: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	25, // 26: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 27: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 28: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	26, // 29: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	1,  // 30: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 31: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	27, // 32: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	30, // [30:33] is the sub-list for method output_type
-	27, // [27:30] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 3: meridian.v1.ResponseBatch.notifications:type_name -> meridian.v1.NotificationBatch
+	12, // 4: meridian.v1.Request.action:type_name -> meridian.v1.Action
+	13, // 5: meridian.v1.Request.read:type_name -> meridian.v1.Read
+	4,  // 6: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
+	5,  // 7: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
+	6,  // 8: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
+	7,  // 9: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
+	14, // 10: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
+	15, // 11: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
+	16, // 12: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
+	17, // 13: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
+	18, // 14: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
+	9,  // 15: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
+	19, // 16: meridian.v1.Request.subscribe:type_name -> meridian.v1.Subscribe
+	20, // 17: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	21, // 18: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	22, // 19: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 20: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	23, // 21: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	24, // 22: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	25, // 23: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	26, // 24: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	10, // 25: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
+	27, // 26: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	27, // 27: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	27, // 28: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 29: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 30: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	28, // 31: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	19, // 32: meridian.v1.Ledger.Notifications:input_type -> meridian.v1.Subscribe
+	1,  // 33: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 34: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	29, // 35: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	11, // 36: meridian.v1.Ledger.Notifications:output_type -> meridian.v1.NotificationBatch
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -1121,6 +1155,7 @@ func file_meridian_v1_ledger_proto_init() {
 	}
 	file_meridian_v1_action_proto_init()
 	file_meridian_v1_history_proto_init()
+	file_meridian_v1_notification_proto_init()
 	file_meridian_v1_read_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
@@ -1136,6 +1171,7 @@ func file_meridian_v1_ledger_proto_init() {
 		(*Request_GetTransaction)(nil),
 		(*Request_GetProvenance)(nil),
 		(*Request_GetRoutes)(nil),
+		(*Request_Subscribe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Exchange_FullMethodName = "/meridian.v1.Ledger/Exchange"
-	Ledger_Call_FullMethodName     = "/meridian.v1.Ledger/Call"
-	Ledger_Feed_FullMethodName     = "/meridian.v1.Ledger/Feed"
+	Ledger_Exchange_FullMethodName      = "/meridian.v1.Ledger/Exchange"
+	Ledger_Call_FullMethodName          = "/meridian.v1.Ledger/Call"
+	Ledger_Feed_FullMethodName          = "/meridian.v1.Ledger/Feed"
+	Ledger_Notifications_FullMethodName = "/meridian.v1.Ledger/Notifications"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -36,6 +37,8 @@ type LedgerClient interface {
 	Call(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	// Feed streams all transactions in serial order.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBatch], error)
+	// Notifications is a stream for one subscription. The first batch with a resume_timestamp confirms it.
+	Notifications(ctx context.Context, in *Subscribe, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NotificationBatch], error)
 }
 
 type ledgerClient struct {
@@ -88,6 +91,25 @@ func (c *ledgerClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_FeedClient = grpc.ServerStreamingClient[FeedBatch]
 
+func (c *ledgerClient) Notifications(ctx context.Context, in *Subscribe, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NotificationBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[2], Ledger_Notifications_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Subscribe, NotificationBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_NotificationsClient = grpc.ServerStreamingClient[NotificationBatch]
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -100,6 +122,8 @@ type LedgerServer interface {
 	Call(context.Context, *Request) (*Response, error)
 	// Feed streams all transactions in serial order.
 	Feed(*FeedRequest, grpc.ServerStreamingServer[FeedBatch]) error
+	// Notifications is a stream for one subscription. The first batch with a resume_timestamp confirms it.
+	Notifications(*Subscribe, grpc.ServerStreamingServer[NotificationBatch]) error
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -118,6 +142,9 @@ func (UnimplementedLedgerServer) Call(context.Context, *Request) (*Response, err
 }
 func (UnimplementedLedgerServer) Feed(*FeedRequest, grpc.ServerStreamingServer[FeedBatch]) error {
 	return status.Error(codes.Unimplemented, "method Feed not implemented")
+}
+func (UnimplementedLedgerServer) Notifications(*Subscribe, grpc.ServerStreamingServer[NotificationBatch]) error {
+	return status.Error(codes.Unimplemented, "method Notifications not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -176,6 +203,17 @@ func _Ledger_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_FeedServer = grpc.ServerStreamingServer[FeedBatch]
 
+func _Ledger_Notifications_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Subscribe)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LedgerServer).Notifications(m, &grpc.GenericServerStream[Subscribe, NotificationBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_NotificationsServer = grpc.ServerStreamingServer[NotificationBatch]
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +236,11 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Feed",
 			Handler:       _Ledger_Feed_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Notifications",
+			Handler:       _Ledger_Notifications_Handler,
 			ServerStreams: true,
 		},
 	},

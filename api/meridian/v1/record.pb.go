@@ -37,7 +37,9 @@ type ClientEvent struct {
 	// In a response event: the number of attempts that were sent.
 	AttemptCount uint32 `protobuf:"varint,5,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
 	// In a request event: the role of the caller. Unless it is ROLE_INSTANCE, the checker applies ResolveRequest.without_session.
-	Role          Role `protobuf:"varint,6,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
+	Role Role `protobuf:"varint,6,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
+	// An event of its own, without call_id: what the client passed on of a batch, after it had dropped the repeated notifications.
+	Notifications *NotificationBatch `protobuf:"bytes,7,opt,name=notifications,proto3" json:"notifications,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,18 +116,26 @@ func (x *ClientEvent) GetRole() Role {
 	return Role_ROLE_UNSPECIFIED
 }
 
+func (x *ClientEvent) GetNotifications() *NotificationBatch {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
+}
+
 var File_meridian_v1_record_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/record.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x18meridian/v1/ledger.proto\"\xe9\x01\n" +
+	"\x18meridian/v1/record.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x18meridian/v1/ledger.proto\x1a\x1emeridian/v1/notification.proto\"\xaf\x02\n" +
 	"\vClientEvent\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.meridian.v1.RequestR\arequest\x121\n" +
 	"\bresponse\x18\x04 \x01(\v2\x15.meridian.v1.ResponseR\bresponse\x12#\n" +
 	"\rattempt_count\x18\x05 \x01(\rR\fattemptCount\x12%\n" +
-	"\x04role\x18\x06 \x01(\x0e2\x11.meridian.v1.RoleR\x04roleB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x04role\x18\x06 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12D\n" +
+	"\rnotifications\x18\a \x01(\v2\x1e.meridian.v1.NotificationBatchR\rnotificationsB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_record_proto_rawDescOnce sync.Once
@@ -141,20 +151,22 @@ func file_meridian_v1_record_proto_rawDescGZIP() []byte {
 
 var file_meridian_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_meridian_v1_record_proto_goTypes = []any{
-	(*ClientEvent)(nil), // 0: meridian.v1.ClientEvent
-	(*Request)(nil),     // 1: meridian.v1.Request
-	(*Response)(nil),    // 2: meridian.v1.Response
-	(Role)(0),           // 3: meridian.v1.Role
+	(*ClientEvent)(nil),       // 0: meridian.v1.ClientEvent
+	(*Request)(nil),           // 1: meridian.v1.Request
+	(*Response)(nil),          // 2: meridian.v1.Response
+	(Role)(0),                 // 3: meridian.v1.Role
+	(*NotificationBatch)(nil), // 4: meridian.v1.NotificationBatch
 }
 var file_meridian_v1_record_proto_depIdxs = []int32{
 	1, // 0: meridian.v1.ClientEvent.request:type_name -> meridian.v1.Request
 	2, // 1: meridian.v1.ClientEvent.response:type_name -> meridian.v1.Response
 	3, // 2: meridian.v1.ClientEvent.role:type_name -> meridian.v1.Role
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: meridian.v1.ClientEvent.notifications:type_name -> meridian.v1.NotificationBatch
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_record_proto_init() }
@@ -164,6 +176,7 @@ func file_meridian_v1_record_proto_init() {
 	}
 	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_ledger_proto_init()
+	file_meridian_v1_notification_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

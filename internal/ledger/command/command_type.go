@@ -121,9 +121,11 @@ const (
 	// BarrierVoted waits for the decision of every transaction for which the shard had voted when the query arrived. Another
 	// shard may have acknowledged any of them. It logs nothing, and depends on no wall time.
 	BarrierVoted Barrier = 6
+	// BarrierNotifications waits for the notifications that Payload, a poll of package notification, asks for.
+	BarrierNotifications Barrier = 7
 )
 
 var knownBarriers = [256]bool{
 	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
-	BarrierVoted: true,
+	BarrierVoted: true, BarrierNotifications: true,
 }

@@ -261,6 +261,9 @@ func (d *Decoder) readUncommonFields(effect *meridianv1.Effect, mask uint64) {
 			effect.Locations = append(effect.Locations, &meridianv1.LocationRange{First: d.reader.Uint(), Last: d.reader.Uint()})
 		}
 	}
+	if mask&fieldRemainingQuantity != 0 {
+		effect.RemainingQuantity = d.reader.Int()
+	}
 }
 
 func (d *Decoder) readAccount() uint64 {

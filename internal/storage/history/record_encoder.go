@@ -171,6 +171,7 @@ func getEffectMask(effect *meridianv1.Effect) uint64 {
 		selectBit(effect.Epoch != 0, fieldEpoch) |
 		selectBit(effect.Items != nil, fieldItems) |
 		selectBit(len(effect.Locations) > 0, fieldLocations) |
+		selectBit(effect.RemainingQuantity != 0, fieldRemainingQuantity) |
 		selectBit(effect.FirstSlot|effect.LastSlot != 0, fieldSlots)
 }
 
@@ -198,7 +199,7 @@ func (c *recordContext) appendEffect(buffer []byte, effect *meridianv1.Effect) [
 
 // uncommonFields are those that most item and money effects lack.
 const uncommonFields = fieldItemIDs | fieldExpireTime | fieldRelatedItemID | fieldCommodity | fieldOrderID |
-	fieldPrice | fieldSide | fieldKey | fieldEpoch | fieldItems | fieldSlots | fieldLocations
+	fieldPrice | fieldSide | fieldKey | fieldEpoch | fieldItems | fieldSlots | fieldLocations | fieldRemainingQuantity
 
 func (c *recordContext) appendCommonFields(buffer []byte, effect *meridianv1.Effect, mask uint64) []byte {
 	if mask&fieldItemID != 0 {
@@ -272,6 +273,9 @@ func (c *recordContext) appendUncommonFields(buffer []byte, effect *meridianv1.E
 		for _, locations := range effect.Locations {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, locations.First), locations.Last)
 		}
+	}
+	if mask&fieldRemainingQuantity != 0 {
+		buffer = codec.AppendInt(buffer, effect.RemainingQuantity)
 	}
 	return buffer
 }

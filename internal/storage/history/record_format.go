@@ -58,6 +58,7 @@ const (
 	fieldItems
 	fieldSlots
 	fieldLocations
+	fieldRemainingQuantity
 )
 
 // An effect starts with one byte: its type and two flags.
@@ -92,6 +93,7 @@ var impliedFields = [escapedEffectType + 1]uint64{
 	30: fieldItemID | fieldItems, 31: fieldKey | fieldCounterparty,
 	32: fieldEpoch | fieldCounterparty | fieldKey, 33: fieldEpoch, 34: fieldEpoch,
 	36: fieldCounterparty | fieldKey | fieldSlots,
+	38: orderFields | fieldAmount | fieldRemainingQuantity, 39: orderFields,
 	50: orderFields, 51: orderFields | fieldCounterparty | fieldAmount, 52: orderFields, 53: orderFields, 54: orderFields,
 	55: bookFields, 56: bookFields, 57: bookFields,
 }

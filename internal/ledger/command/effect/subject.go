@@ -21,7 +21,7 @@ const (
 	SubjectMoney
 	// SubjectItem is one or more items of the account.
 	SubjectItem
-	// SubjectAccount is a claim, the lease or a flag of the account.
+	// SubjectAccount is a claim, the lease or a flag of the account, or a report of its order.
 	SubjectAccount
 	// SubjectSession is the leases of a session.
 	SubjectSession
@@ -55,6 +55,8 @@ var subjects = [...]Subject{
 	meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED:      SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN:      SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:  SubjectAccount,
+	meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED:       SubjectAccount,
+	meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED:     SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED:     SubjectSession,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED:        SubjectBook,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:        SubjectBook,

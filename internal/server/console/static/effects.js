@@ -41,6 +41,8 @@ const templates = {
   LEASE_RETURNED: ["{account} returned[ items {item_ids}] from lease {epoch}", "lease {epoch} of {account} released"],
   ACCOUNT_FROZEN: ["account {account} unfrozen", "account {account} frozen"],
   DRAW_LOCATIONS_SET: "{drawers} may now draw on {account}",
+  FILL_REPORTED: `${order} {makerVerb} {quantity} at {price}[, fee {amount}], {remainder}[, metadata {attributes}]`,
+  EXPIRY_REPORTED: `${order} was closed by the ledger with {quantity} left at {price}[, metadata {attributes}]`,
   SESSION_REVOKED: "the sessions of location {counterparty} up to incarnation {key} lost their leases",
   ORDER_RESTED: `${order} rests: {quantity} at {price}[, until {expire_time}][, for container {container_id}][, metadata {attributes}]`,
   ORDER_FILLED: "{counterparty} {takerVerb} {quantity} at {price} against " + order + "[, fee {amount}][ to account {key}]",
@@ -69,6 +71,8 @@ function formatField(effect, field) {
     case "item_ids": return [createExpandableList("span", value, (id) => createElement("span", {}, createLink("item", id), " "))];
     case "drawers": return [effect.locations ? `locations ${effect.locations.map((/** @type {Message} */ range) => `${range.first} to ${range.last}`).join(", ")}` : "no location"];
     case "takerVerb": return [effect.side === "SIDE_BUY" ? "sold" : "bought"];
+    case "makerVerb": return [effect.side === "SIDE_BUY" ? "bought" : "sold"];
+    case "remainder": return [effect.remaining_quantity ? `${formatInteger(effect.remaining_quantity)} left` : "now closed"];
     case "deletion": return [effect.version ? "" : ", which deleted the stack"];
     case "container": return effect.container_id ? ["container ", createLink("item", effect.container_id)] : ["the top level"];
     case "holder": return effect.counterparty ? ["holder ", createLink("account", effect.counterparty)] : ["no holder"];
