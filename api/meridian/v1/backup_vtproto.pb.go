@@ -75,6 +75,7 @@ func (m *ShardCut) CloneVT() *ShardCut {
 	r.Index = m.Index
 	r.Time = m.Time
 	r.NodeFormatVersion = m.NodeFormatVersion
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Channels; rhs != nil {
 		tmpContainer := make([]*ChannelCounts, len(rhs))
 		for k, v := range rhs {
@@ -524,6 +525,9 @@ func (this *ShardCut) EqualVT(that *ShardCut) bool {
 		return false
 	}
 	if this.NodeFormatVersion != that.NodeFormatVersion {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1150,6 +1154,13 @@ func (m *ShardCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NodeFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeFormatVersion))
@@ -2142,6 +2153,9 @@ func (m *ShardCut) SizeVT() (n int) {
 	if m.NodeFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeFormatVersion))
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2954,6 +2968,25 @@ func (m *ShardCut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NodeFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -651,20 +651,137 @@ func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type FinalizeUpgradeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+type VerifyBinaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBinaryResponse) Reset() {
+	*x = VerifyBinaryResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBinaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBinaryResponse) ProtoMessage() {}
+
+func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBinaryResponse.ProtoReflect.Descriptor instead.
+func (*VerifyBinaryResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
 type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *NodeLocation          `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// Random, nonzero, and the same in every retry.
 	JoinKey uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
 	// All the client addresses through which the node tries to join.
-	Seeds         []string `protobuf:"bytes,3,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Seeds         []string    `protobuf:"bytes,3,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Binary        *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +793,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +806,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -713,6 +830,13 @@ func (x *JoinRequest) GetSeeds() []string {
 	return nil
 }
 
+func (x *JoinRequest) GetBinary() *NodeBinary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
 // NodeIdentity is what a node stores in its data directory when it is created.
 type NodeIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -728,7 +852,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +864,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +877,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -792,7 +916,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +928,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +941,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type ClusterStatus struct {
@@ -843,13 +967,17 @@ type ClusterStatus struct {
 	UnsealedShards []uint32 `protobuf:"varint,12,rep,packed,name=unsealed_shards,json=unsealedShards,proto3" json:"unsealed_shards,omitempty"`
 	// The clusters whose history this one continues through restores, oldest first. It omits those before a restore by the first two releases.
 	AncestorClusterIds []string `protobuf:"bytes,13,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cluster version whose formats the nodes write.
+	ActiveVersion uint32 `protobuf:"varint,30,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
+	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +989,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1002,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -968,23 +1096,39 @@ func (x *ClusterStatus) GetAncestorClusterIds() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Location *NodeLocation          `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	State    NodeState              `protobuf:"varint,3,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
 	// The node answered the poll.
-	Live          bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	ReplicaCount  uint32     `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount   uint32     `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	Usage         *NodeUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	Live         bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	ReplicaCount uint32     `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32     `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	Usage        *NodeUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Of a node that is not live, the last that it reported. Unset if it has only run one of the first three releases.
+	Binary        *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1140,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1153,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1061,6 +1205,13 @@ func (x *NodeStatus) GetUsage() *NodeUsage {
 	return nil
 }
 
+func (x *NodeStatus) GetBinary() *NodeBinary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
 // GroupStatus describes a shard or the topology group.
 type GroupStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1235,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1247,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1260,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1197,7 +1348,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1360,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1373,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1292,17 +1443,22 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\",\n" +
 	"\x13RecordBackupRequest\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\"\x16\n" +
-	"\x14RecordBackupResponse\"u\n" +
+	"\x14RecordBackupResponse\"2\n" +
+	"\x16FinalizeUpgradeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
+	"\x17FinalizeUpgradeResponse\"\x16\n" +
+	"\x14VerifyBinaryResponse\"\xa6\x01\n" +
 	"\vJoinRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
 	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\x12\x14\n" +
-	"\x05seeds\x18\x03 \x03(\tR\x05seeds\"\x89\x01\n" +
+	"\x05seeds\x18\x03 \x03(\tR\x05seeds\x12/\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\x89\x01\n" +
 	"\fNodeIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\x96\x04\n" +
+	"\x10GetStatusRequest\"\xe8\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1318,7 +1474,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	" \x01(\bR\asettled\x12\x16\n" +
 	"\x06sealed\x18\v \x01(\bR\x06sealed\x12'\n" +
 	"\x0funsealed_shards\x18\f \x03(\rR\x0eunsealedShards\x120\n" +
-	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\"\x8b\x02\n" +
+	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\x12%\n" +
+	"\x0eactive_version\x18\x1e \x01(\rR\ractiveVersion\x12)\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xbc\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -1327,7 +1485,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
-	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xc7\x02\n" +
+	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x12/\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xc7\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1357,16 +1516,18 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xb0\x03\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x8e\x04\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
 	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
-	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse2\x9a\x01\n" +
+	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse\x12\\\n" +
+	"\x0fFinalizeUpgrade\x12#.meridian.v1.FinalizeUpgradeRequest\x1a$.meridian.v1.FinalizeUpgradeResponse2\xe6\x01\n" +
 	"\n" +
-	"Membership\x12;\n" +
+	"Membership\x12J\n" +
+	"\fVerifyBinary\x12\x17.meridian.v1.NodeBinary\x1a!.meridian.v1.VerifyBinaryResponse\x12;\n" +
 	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentity\x12O\n" +
 	"\x15ExchangePeerAddresses\x12\x1a.meridian.v1.PeerAddresses\x1a\x1a.meridian.v1.PeerAddressesB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
@@ -1383,7 +1544,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
 	(*PeerAddresses)(nil),           // 1: meridian.v1.PeerAddresses
@@ -1398,53 +1559,63 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*CreateJoinTokenResponse)(nil), // 10: meridian.v1.CreateJoinTokenResponse
 	(*RecordBackupRequest)(nil),     // 11: meridian.v1.RecordBackupRequest
 	(*RecordBackupResponse)(nil),    // 12: meridian.v1.RecordBackupResponse
-	(*JoinRequest)(nil),             // 13: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 14: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 15: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 16: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 17: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 18: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 19: meridian.v1.ReplicaStatus
-	(*Topology)(nil),                // 20: meridian.v1.Topology
-	(NodeState)(0),                  // 21: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 22: meridian.v1.NodeLocation
-	(*NodeUsage)(nil),               // 23: meridian.v1.NodeUsage
+	(*FinalizeUpgradeRequest)(nil),  // 13: meridian.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 14: meridian.v1.FinalizeUpgradeResponse
+	(*VerifyBinaryResponse)(nil),    // 15: meridian.v1.VerifyBinaryResponse
+	(*JoinRequest)(nil),             // 16: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 17: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 18: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 19: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 20: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 21: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 22: meridian.v1.ReplicaStatus
+	(*Topology)(nil),                // 23: meridian.v1.Topology
+	(NodeState)(0),                  // 24: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 25: meridian.v1.NodeLocation
+	(*NodeBinary)(nil),              // 26: meridian.v1.NodeBinary
+	(*NodeUsage)(nil),               // 27: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	20, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
-	21, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	22, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	20, // 4: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	17, // 5: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	18, // 6: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	18, // 7: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	22, // 8: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	21, // 9: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	23, // 10: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	19, // 11: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0,  // 12: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	15, // 13: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	3,  // 14: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	5,  // 15: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	7,  // 16: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 17: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	11, // 18: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	13, // 19: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 20: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	16, // 21: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 22: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 23: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 24: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 25: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	12, // 26: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	14, // 27: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 28: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	23, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	24, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	25, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	26, // 4: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
+	23, // 5: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	20, // 6: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	21, // 7: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	21, // 8: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	25, // 9: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	24, // 10: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	27, // 11: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	26, // 12: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
+	22, // 13: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	0,  // 14: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	18, // 15: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 16: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 17: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 18: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 19: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	11, // 20: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	13, // 21: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
+	26, // 22: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
+	16, // 23: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 24: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	19, // 25: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 26: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 27: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 28: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 29: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	12, // 30: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	14, // 31: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
+	15, // 32: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
+	17, // 33: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 34: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -1459,7 +1630,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -132,6 +132,7 @@ const (
 	Admin_SplitShard_FullMethodName      = "/meridian.v1.Admin/SplitShard"
 	Admin_CreateJoinToken_FullMethodName = "/meridian.v1.Admin/CreateJoinToken"
 	Admin_RecordBackup_FullMethodName    = "/meridian.v1.Admin/RecordBackup"
+	Admin_FinalizeUpgrade_FullMethodName = "/meridian.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -152,6 +153,9 @@ type AdminClient interface {
 	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
 	RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*RecordBackupResponse, error)
+	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
+	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 }
 
 type adminClient struct {
@@ -212,6 +216,16 @@ func (c *adminClient) RecordBackup(ctx context.Context, in *RecordBackupRequest,
 	return out, nil
 }
 
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -230,6 +244,9 @@ type AdminServer interface {
 	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
 	RecordBackup(context.Context, *RecordBackupRequest) (*RecordBackupResponse, error)
+	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
+	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -254,6 +271,9 @@ func (UnimplementedAdminServer) CreateJoinToken(context.Context, *CreateJoinToke
 }
 func (UnimplementedAdminServer) RecordBackup(context.Context, *RecordBackupRequest) (*RecordBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordBackup not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -366,6 +386,24 @@ func _Admin_RecordBackup_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -393,12 +431,17 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "RecordBackup",
 			Handler:    _Admin_RecordBackup_Handler,
 		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "meridian/v1/cluster.proto",
 }
 
 const (
+	Membership_VerifyBinary_FullMethodName          = "/meridian.v1.Membership/VerifyBinary"
 	Membership_Join_FullMethodName                  = "/meridian.v1.Membership/Join"
 	Membership_ExchangePeerAddresses_FullMethodName = "/meridian.v1.Membership/ExchangePeerAddresses"
 )
@@ -409,6 +452,8 @@ const (
 //
 // Membership admits new nodes. It requires a join token.
 type MembershipClient interface {
+	// VerifyBinary fails if a node with this binary cannot join. The first three releases lack it, and would admit any node.
+	VerifyBinary(ctx context.Context, in *NodeBinary, opts ...grpc.CallOption) (*VerifyBinaryResponse, error)
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*NodeIdentity, error)
 	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
 	ExchangePeerAddresses(ctx context.Context, in *PeerAddresses, opts ...grpc.CallOption) (*PeerAddresses, error)
@@ -420,6 +465,16 @@ type membershipClient struct {
 
 func NewMembershipClient(cc grpc.ClientConnInterface) MembershipClient {
 	return &membershipClient{cc}
+}
+
+func (c *membershipClient) VerifyBinary(ctx context.Context, in *NodeBinary, opts ...grpc.CallOption) (*VerifyBinaryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyBinaryResponse)
+	err := c.cc.Invoke(ctx, Membership_VerifyBinary_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *membershipClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*NodeIdentity, error) {
@@ -448,6 +503,8 @@ func (c *membershipClient) ExchangePeerAddresses(ctx context.Context, in *PeerAd
 //
 // Membership admits new nodes. It requires a join token.
 type MembershipServer interface {
+	// VerifyBinary fails if a node with this binary cannot join. The first three releases lack it, and would admit any node.
+	VerifyBinary(context.Context, *NodeBinary) (*VerifyBinaryResponse, error)
 	Join(context.Context, *JoinRequest) (*NodeIdentity, error)
 	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
 	ExchangePeerAddresses(context.Context, *PeerAddresses) (*PeerAddresses, error)
@@ -461,6 +518,9 @@ type MembershipServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMembershipServer struct{}
 
+func (UnimplementedMembershipServer) VerifyBinary(context.Context, *NodeBinary) (*VerifyBinaryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyBinary not implemented")
+}
 func (UnimplementedMembershipServer) Join(context.Context, *JoinRequest) (*NodeIdentity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
 }
@@ -486,6 +546,24 @@ func RegisterMembershipServer(s grpc.ServiceRegistrar, srv MembershipServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Membership_ServiceDesc, srv)
+}
+
+func _Membership_VerifyBinary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NodeBinary)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).VerifyBinary(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_VerifyBinary_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).VerifyBinary(ctx, req.(*NodeBinary))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Membership_Join_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -531,6 +609,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "meridian.v1.Membership",
 	HandlerType: (*MembershipServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "VerifyBinary",
+			Handler:    _Membership_VerifyBinary_Handler,
+		},
 		{
 			MethodName: "Join",
 			Handler:    _Membership_Join_Handler,

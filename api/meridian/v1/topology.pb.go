@@ -153,6 +153,69 @@ func (x *NodeLocation) GetRack() string {
 	return ""
 }
 
+// NodeBinary describes the executable that a node runs.
+type NodeBinary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the build, as in `meridian --version`.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The oldest and the newest cluster version in which it can run.
+	OldestVersion uint32 `protobuf:"varint,2,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	LatestVersion uint32 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeBinary) Reset() {
+	*x = NodeBinary{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeBinary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeBinary) ProtoMessage() {}
+
+func (x *NodeBinary) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeBinary.ProtoReflect.Descriptor instead.
+func (*NodeBinary) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeBinary) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeBinary) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *NodeBinary) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
 // NodeUsage is a node's resource use. Totals count from the start of its process.
 type NodeUsage struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +266,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +278,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +291,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeUsage) GetCpuNsTotal() uint64 {
@@ -417,7 +480,7 @@ type DuplicateProcess struct {
 
 func (x *DuplicateProcess) Reset() {
 	*x = DuplicateProcess{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +492,7 @@ func (x *DuplicateProcess) String() string {
 func (*DuplicateProcess) ProtoMessage() {}
 
 func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +505,7 @@ func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
 func (*DuplicateProcess) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DuplicateProcess) GetNode() uint32 {
@@ -475,13 +538,17 @@ type Topology struct {
 	DeletedExpireTime int64 `protobuf:"varint,8,opt,name=deleted_expire_time,json=deletedExpireTime,proto3" json:"deleted_expire_time,omitempty"`
 	// The cluster's time up to which its newest backup is complete, in Unix nanoseconds, or 0.
 	LastBackupTime int64 `protobuf:"varint,15,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster version whose formats the nodes write. 0, in the data of the first three releases, stands for 4.
+	ActiveVersion uint32 `protobuf:"varint,20,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
+	RequiredVersion uint32 `protobuf:"varint,21,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +560,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +573,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -572,6 +639,20 @@ func (x *Topology) GetLastBackupTime() int64 {
 	return 0
 }
 
+func (x *Topology) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
 // ClusterSettings is fixed when the cluster is created.
 type ClusterSettings struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -588,7 +669,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +681,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +694,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -671,7 +752,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +764,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +777,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -754,13 +835,15 @@ type NodeRecord struct {
 	SilenceMs uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The topology version of the latest request that added the node or set its state.
 	RequestVersion uint64 `protobuf:"varint,10,opt,name=request_version,json=requestVersion,proto3" json:"request_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the node last reported. Unset if it has only run one of the first three releases.
+	Binary        *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +855,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +868,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -837,6 +920,13 @@ func (x *NodeRecord) GetRequestVersion() uint64 {
 	return 0
 }
 
+func (x *NodeRecord) GetBinary() *NodeBinary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
 type GroupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -860,7 +950,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +962,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +975,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -969,7 +1059,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1071,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1084,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1021,7 +1111,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1123,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1136,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1072,14 +1162,19 @@ type NodeReport struct {
 	Usage       *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	Replicas    []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The version that the node has. Only in the response to a poll.
-	TopologyVersion uint64 `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	TopologyVersion uint64      `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	Binary          *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The cluster version that the node's log requires, so that no older binary opens it.
+	StoredVersion uint32 `protobuf:"varint,21,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
+	// The process is about to exit, and must get no leadership.
+	Stopping      bool `protobuf:"varint,22,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1186,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1199,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1140,6 +1235,27 @@ func (x *NodeReport) GetTopologyVersion() uint64 {
 		return x.TopologyVersion
 	}
 	return 0
+}
+
+func (x *NodeReport) GetBinary() *NodeBinary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
+func (x *NodeReport) GetStoredVersion() uint32 {
+	if x != nil {
+		return x.StoredVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -1179,7 +1295,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1307,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1320,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1350,7 +1466,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1478,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1491,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1454,7 +1570,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1582,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1595,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -1574,6 +1690,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_Barrier
 	//	*TopologyRequest_AwaitVersion
 	//	*TopologyRequest_RecordBackup
+	//	*TopologyRequest_FinalizeUpgrade
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1581,7 +1698,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1710,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1723,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -1734,6 +1851,15 @@ func (x *TopologyRequest) GetRecordBackup() int64 {
 	return 0
 }
 
+func (x *TopologyRequest) GetFinalizeUpgrade() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return 0
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -1788,6 +1914,11 @@ type TopologyRequest_RecordBackup struct {
 	RecordBackup int64 `protobuf:"varint,15,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
 
+type TopologyRequest_FinalizeUpgrade struct {
+	// For the leader: raises required_version to this value.
+	FinalizeUpgrade uint32 `protobuf:"varint,30,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -1808,6 +1939,8 @@ func (*TopologyRequest_AwaitVersion) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_RecordBackup) isTopologyRequest_Body() {}
 
+func (*TopologyRequest_FinalizeUpgrade) isTopologyRequest_Body() {}
+
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
 type MissedSplit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1822,7 +1955,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1967,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1980,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -1894,7 +2027,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2039,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2052,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -1966,7 +2099,12 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\x9c\b\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"t\n" +
+	"\n" +
+	"NodeBinary\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
+	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x9c\b\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1999,7 +2137,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xa7\x03\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf9\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -2009,7 +2147,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
 	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\x12.\n" +
 	"\x13deleted_expire_time\x18\b \x01(\x03R\x11deletedExpireTime\x12(\n" +
-	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\"\xe9\x01\n" +
+	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\x12%\n" +
+	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
+	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\"\xe9\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2024,7 +2164,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
 	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xfe\x01\n" +
+	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xaf\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2035,7 +2175,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12'\n" +
 	"\x0frequest_version\x18\n" +
-	" \x01(\x04R\x0erequestVersion\"\xe6\x02\n" +
+	" \x01(\x04R\x0erequestVersion\x12/\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xe6\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2056,14 +2197,17 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\n" +
 	"credential\x18\x02 \x01(\v2\x17.meridian.v1.CredentialR\n" +
-	"credential\"\xf6\x01\n" +
+	"credential\"\xea\x02\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\x12)\n" +
-	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\xdf\x04\n" +
+	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12/\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
+	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
+	"\bstopping\x18\x16 \x01(\bR\bstopping\"\xdf\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2108,7 +2252,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"cache_lost\x18\b \x01(\bR\tcacheLost\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
-	" \x01(\x06R\vechoedStamp\"\xd9\x04\n" +
+	" \x01(\x06R\vechoedStamp\"\x86\x05\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -2125,7 +2269,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\abarrier\x18\t \x01(\bH\x00R\abarrier\x12%\n" +
 	"\rawait_version\x18\n" +
 	" \x01(\bH\x00R\fawaitVersion\x12%\n" +
-	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackupB\x06\n" +
+	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackup\x12+\n" +
+	"\x10finalize_upgrade\x18\x1e \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
@@ -2159,59 +2304,62 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
-	(*NodeUsage)(nil),        // 2: meridian.v1.NodeUsage
-	(*DuplicateProcess)(nil), // 3: meridian.v1.DuplicateProcess
-	(*Topology)(nil),         // 4: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 5: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 6: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 7: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 8: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 9: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 10: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 11: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 12: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 13: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 14: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 15: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 16: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 17: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 18: meridian.v1.Credential
+	(*NodeBinary)(nil),       // 2: meridian.v1.NodeBinary
+	(*NodeUsage)(nil),        // 3: meridian.v1.NodeUsage
+	(*DuplicateProcess)(nil), // 4: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 5: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 6: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 7: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 8: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 9: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 10: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 11: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 12: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 13: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 14: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 15: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 16: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 17: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 18: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 19: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	3,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	5,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	7,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	8,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	10, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	6,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	4,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	6,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	8,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	9,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	11, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	7,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
 	1,  // 6: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
 	0,  // 7: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	9,  // 8: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	8,  // 9: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	18, // 10: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 11: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	2,  // 12: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	12, // 13: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	13, // 14: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 15: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	11, // 16: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	15, // 17: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	17, // 18: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	7,  // 19: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	7,  // 20: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	18, // 21: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	8,  // 22: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	16, // 23: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	11, // 24: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	2,  // 8: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	10, // 9: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	9,  // 10: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	19, // 11: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 12: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 13: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	13, // 14: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 15: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	14, // 16: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	5,  // 17: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	12, // 18: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	16, // 19: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	18, // 20: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	8,  // 21: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	8,  // 22: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	19, // 23: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	9,  // 24: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	17, // 25: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	12, // 26: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -2220,7 +2368,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[14].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[15].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -2231,6 +2379,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_Barrier)(nil),
 		(*TopologyRequest_AwaitVersion)(nil),
 		(*TopologyRequest_RecordBackup)(nil),
+		(*TopologyRequest_FinalizeUpgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2238,7 +2387,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,25 @@ func (m *NodeLocation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *NodeBinary) CloneVT() *NodeBinary {
+	if m == nil {
+		return (*NodeBinary)(nil)
+	}
+	r := new(NodeBinary)
+	r.Release = m.Release
+	r.OldestVersion = m.OldestVersion
+	r.LatestVersion = m.LatestVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NodeBinary) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *NodeUsage) CloneVT() *NodeUsage {
 	if m == nil {
 		return (*NodeUsage)(nil)
@@ -124,6 +143,8 @@ func (m *Topology) CloneVT() *Topology {
 	r.SlotMapVersion = m.SlotMapVersion
 	r.DeletedExpireTime = m.DeletedExpireTime
 	r.LastBackupTime = m.LastBackupTime
+	r.ActiveVersion = m.ActiveVersion
+	r.RequiredVersion = m.RequiredVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -223,6 +244,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.JoinKey = m.JoinKey
 	r.SilenceMs = m.SilenceMs
 	r.RequestVersion = m.RequestVersion
+	r.Binary = m.Binary.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -319,6 +341,9 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Location = m.Location.CloneVT()
 	r.Usage = m.Usage.CloneVT()
 	r.TopologyVersion = m.TopologyVersion
+	r.Binary = m.Binary.CloneVT()
+	r.StoredVersion = m.StoredVersion
+	r.Stopping = m.Stopping
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -543,6 +568,15 @@ func (m *TopologyRequest_RecordBackup) CloneVT() isTopologyRequest_Body {
 	return r
 }
 
+func (m *TopologyRequest_FinalizeUpgrade) CloneVT() isTopologyRequest_Body {
+	if m == nil {
+		return (*TopologyRequest_FinalizeUpgrade)(nil)
+	}
+	r := new(TopologyRequest_FinalizeUpgrade)
+	r.FinalizeUpgrade = m.FinalizeUpgrade
+	return r
+}
+
 func (m *MissedSplit) CloneVT() *MissedSplit {
 	if m == nil {
 		return (*MissedSplit)(nil)
@@ -611,6 +645,31 @@ func (this *NodeLocation) EqualVT(that *NodeLocation) bool {
 
 func (this *NodeLocation) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NodeLocation)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NodeBinary) EqualVT(that *NodeBinary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Release != that.Release {
+		return false
+	}
+	if this.OldestVersion != that.OldestVersion {
+		return false
+	}
+	if this.LatestVersion != that.LatestVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NodeBinary) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeBinary)
 	if !ok {
 		return false
 	}
@@ -830,6 +889,12 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	if this.LastBackupTime != that.LastBackupTime {
 		return false
 	}
+	if this.ActiveVersion != that.ActiveVersion {
+		return false
+	}
+	if this.RequiredVersion != that.RequiredVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -936,6 +1001,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.RequestVersion != that.RequestVersion {
+		return false
+	}
+	if !this.Binary.EqualVT(that.Binary) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1097,6 +1165,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		}
 	}
 	if this.TopologyVersion != that.TopologyVersion {
+		return false
+	}
+	if !this.Binary.EqualVT(that.Binary) {
+		return false
+	}
+	if this.StoredVersion != that.StoredVersion {
+		return false
+	}
+	if this.Stopping != that.Stopping {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1532,6 +1609,23 @@ func (this *TopologyRequest_RecordBackup) EqualVT(thatIface isTopologyRequest_Bo
 	return true
 }
 
+func (this *TopologyRequest_FinalizeUpgrade) EqualVT(thatIface isTopologyRequest_Body) bool {
+	that, ok := thatIface.(*TopologyRequest_FinalizeUpgrade)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.FinalizeUpgrade != that.FinalizeUpgrade {
+		return false
+	}
+	return true
+}
+
 func (this *MissedSplit) EqualVT(that *MissedSplit) bool {
 	if this == that {
 		return true
@@ -1652,6 +1746,56 @@ func (m *NodeLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.PeerAddress)
 		copy(dAtA[i:], m.PeerAddress)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PeerAddress)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *NodeBinary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NodeBinary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeBinary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestVersion))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.OldestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Release) > 0 {
+		i -= len(m.Release)
+		copy(dAtA[i:], m.Release)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Release)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1977,6 +2121,20 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LastBackupTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupTime))
 		i--
@@ -2218,6 +2376,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Binary != nil {
+		size, err := m.Binary.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.RequestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestVersion))
@@ -2509,6 +2679,37 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.StoredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Binary != nil {
+		size, err := m.Binary.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.TopologyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopologyVersion))
@@ -3210,6 +3411,20 @@ func (m *TopologyRequest_RecordBackup) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
+func (m *TopologyRequest_FinalizeUpgrade) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TopologyRequest_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalizeUpgrade))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *MissedSplit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3375,6 +3590,26 @@ func (m *NodeLocation) SizeVT() (n int) {
 	return n
 }
 
+func (m *NodeBinary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Release)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OldestVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestVersion))
+	}
+	if m.LatestVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestVersion))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *NodeUsage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3532,6 +3767,12 @@ func (m *Topology) SizeVT() (n int) {
 	if m.LastBackupTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBackupTime))
 	}
+	if m.ActiveVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.RequiredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3624,6 +3865,10 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.RequestVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestVersion))
+	}
+	if m.Binary != nil {
+		l = m.Binary.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3739,6 +3984,16 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.TopologyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopologyVersion))
+	}
+	if m.Binary != nil {
+		l = m.Binary.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StoredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredVersion))
+	}
+	if m.Stopping {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4020,6 +4275,15 @@ func (m *TopologyRequest_RecordBackup) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBackup))
 	return n
 }
+func (m *TopologyRequest_FinalizeUpgrade) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalizeUpgrade))
+	return n
+}
 func (m *MissedSplit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4230,6 +4494,127 @@ func (m *NodeLocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Rack = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *NodeBinary) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NodeBinary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NodeBinary: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Release = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestVersion", wireType)
+			}
+			m.OldestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestVersion", wireType)
+			}
+			m.LatestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5289,6 +5674,44 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVersion", wireType)
+			}
+			m.RequiredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5878,6 +6301,42 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Binary", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Binary == nil {
+				m.Binary = &NodeBinary{}
+			}
+			if err := m.Binary.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6637,6 +7096,81 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Binary", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Binary == nil {
+				m.Binary = &NodeBinary{}
+			}
+			if err := m.Binary.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredVersion", wireType)
+			}
+			m.StoredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8012,6 +8546,26 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &TopologyRequest_FinalizeUpgrade{FinalizeUpgrade: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,7 +3,11 @@
 // can run it on one thread from one seed. Files go through Pebble's vfs.FS.
 package platform
 
-import "time"
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+)
 
 // NodeID identifies a node for the life of the cluster. It is never 0.
 type NodeID uint32
@@ -31,6 +35,8 @@ type Runtime interface {
 	MonotonicTime() time.Duration
 	// Random returns a uniformly distributed value.
 	Random() uint64
+	// ClusterVersion returns the node's Gate, which says what formats it may write.
+	ClusterVersion() *clusterversion.Gate
 	// Fatal stops the node because of an error that it cannot continue from, such as a failed fsync.
 	// The caller returns without acknowledging anything; no later task of the node starts.
 	Fatal(err error)

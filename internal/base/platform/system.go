@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
@@ -19,6 +20,7 @@ type System struct {
 	stopped   atomic.Bool
 	workers   workerPool
 	running   sync.WaitGroup
+	version   clusterversion.Gate
 
 	mutex  sync.Mutex
 	queues map[*systemQueue]struct{}
@@ -33,6 +35,9 @@ func NewSystem(onFatal func(error)) *System {
 		queues:    map[*systemQueue]struct{}{},
 	}
 }
+
+// ClusterVersion implements Runtime.
+func (s *System) ClusterVersion() *clusterversion.Gate { return &s.version }
 
 // WallTime implements Runtime.
 func (s *System) WallTime() int64 { return time.Now().UnixNano() }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -31,6 +32,7 @@ type Process struct {
 	environment *Environment
 	mount       *mount
 	clockOrigin time.Duration
+	version     clusterversion.Gate
 
 	isPaused         bool
 	suspendedActions []func()
@@ -50,6 +52,9 @@ var (
 
 // FS returns the process's view of the node's disk. It is safe for concurrent use.
 func (p *Process) FS() vfs.FS { return p.mount }
+
+// ClusterVersion implements platform.Runtime.
+func (p *Process) ClusterVersion() *clusterversion.Gate { return &p.version }
 
 // IsAlive reports whether the process still runs. An observer must ignore what a process does once
 // IsAlive is false: a task that a power loss interrupts continues to its end.
