@@ -40,6 +40,8 @@ const (
 	DeferredRequestsField = 2
 	// IsBusyField is the number of ResponseBatch.is_busy.
 	IsBusyField = 2
+	// IsStoppingField is the number of ResponseBatch.is_stopping.
+	IsStoppingField = 8
 	// NotificationsField is the number of ResponseBatch.notifications.
 	NotificationsField = 3
 )
