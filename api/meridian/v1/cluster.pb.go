@@ -773,7 +773,9 @@ type JoinRequest struct {
 	// Random, nonzero, and the same in every retry.
 	JoinKey uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
 	// All the client addresses through which the node tries to join.
-	Seeds         []string    `protobuf:"bytes,3,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Seeds []string `protobuf:"bytes,3,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	// That of the process's NodeReport. An initial voter of the topology group is trusted only in this process.
+	Incarnation   uint64      `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Binary        *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -828,6 +830,13 @@ func (x *JoinRequest) GetSeeds() []string {
 		return x.Seeds
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *JoinRequest) GetBinary() *NodeBinary {
@@ -967,6 +976,9 @@ type ClusterStatus struct {
 	UnsealedShards []uint32 `protobuf:"varint,12,rep,packed,name=unsealed_shards,json=unsealedShards,proto3" json:"unsealed_shards,omitempty"`
 	// The clusters whose history this one continues through restores, oldest first. It omits those before a restore by the first two releases.
 	AncestorClusterIds []string `protobuf:"bytes,13,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
+	// Tells this cluster from another that a copy of the data directory of `meridian init` has formed, with the same cluster_id.
+	// It is empty until the cluster has formed, and equals cluster_id if one of the first three releases formed it.
+	FormationId string `protobuf:"bytes,20,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
 	// The cluster version whose formats the nodes write.
 	ActiveVersion uint32 `protobuf:"varint,30,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
@@ -1094,6 +1106,13 @@ func (x *ClusterStatus) GetAncestorClusterIds() []string {
 		return x.AncestorClusterIds
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetFormationId() string {
+	if x != nil {
+		return x.FormationId
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetActiveVersion() uint32 {
@@ -1447,18 +1466,19 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16FinalizeUpgradeRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
 	"\x17FinalizeUpgradeResponse\"\x16\n" +
-	"\x14VerifyBinaryResponse\"\xa6\x01\n" +
+	"\x14VerifyBinaryResponse\"\xc8\x01\n" +
 	"\vJoinRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
 	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\x12\x14\n" +
-	"\x05seeds\x18\x03 \x03(\tR\x05seeds\x12/\n" +
+	"\x05seeds\x18\x03 \x03(\tR\x05seeds\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\x89\x01\n" +
 	"\fNodeIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\x04\n" +
+	"\x10GetStatusRequest\"\x8b\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1474,7 +1494,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	" \x01(\bR\asettled\x12\x16\n" +
 	"\x06sealed\x18\v \x01(\bR\x06sealed\x12'\n" +
 	"\x0funsealed_shards\x18\f \x03(\rR\x0eunsealedShards\x120\n" +
-	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\x12%\n" +
+	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\x12!\n" +
+	"\fformation_id\x18\x14 \x01(\tR\vformationId\x12%\n" +
 	"\x0eactive_version\x18\x1e \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xbc\x02\n" +
 	"\n" +

@@ -454,6 +454,7 @@ const (
 type MembershipClient interface {
 	// VerifyBinary fails if a node with this binary cannot join. The first three releases lack it, and would admit any node.
 	VerifyBinary(ctx context.Context, in *NodeBinary, opts ...grpc.CallOption) (*VerifyBinaryResponse, error)
+	// Join fails with ABORTED while a new cluster waits for further nodes. The caller repeats it at once, at the same node.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*NodeIdentity, error)
 	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
 	ExchangePeerAddresses(ctx context.Context, in *PeerAddresses, opts ...grpc.CallOption) (*PeerAddresses, error)
@@ -505,6 +506,7 @@ func (c *membershipClient) ExchangePeerAddresses(ctx context.Context, in *PeerAd
 type MembershipServer interface {
 	// VerifyBinary fails if a node with this binary cannot join. The first three releases lack it, and would admit any node.
 	VerifyBinary(context.Context, *NodeBinary) (*VerifyBinaryResponse, error)
+	// Join fails with ABORTED while a new cluster waits for further nodes. The caller repeats it at once, at the same node.
 	Join(context.Context, *JoinRequest) (*NodeIdentity, error)
 	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
 	ExchangePeerAddresses(context.Context, *PeerAddresses) (*PeerAddresses, error)

@@ -290,6 +290,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r := new(JoinRequest)
 	r.Location = m.Location.CloneVT()
 	r.JoinKey = m.JoinKey
+	r.Incarnation = m.Incarnation
 	r.Binary = m.Binary.CloneVT()
 	if rhs := m.Seeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -364,6 +365,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.TopologyGroup = m.TopologyGroup.CloneVT()
 	r.Settled = m.Settled
 	r.Sealed = m.Sealed
+	r.FormationId = m.FormationId
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
 	if rhs := m.Warnings; rhs != nil {
@@ -813,6 +815,9 @@ func (this *JoinRequest) EqualVT(that *JoinRequest) bool {
 			return false
 		}
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	if !this.Binary.EqualVT(that.Binary) {
 		return false
 	}
@@ -966,6 +971,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FormationId != that.FormationId {
+		return false
 	}
 	if this.ActiveVersion != that.ActiveVersion {
 		return false
@@ -1758,6 +1766,12 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Seeds) > 0 {
 		for iNdEx := len(m.Seeds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Seeds[iNdEx])
@@ -1926,6 +1940,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.FormationId) > 0 {
+		i -= len(m.FormationId)
+		copy(dAtA[i:], m.FormationId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormationId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.AncestorClusterIds) > 0 {
 		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2548,6 +2571,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Incarnation != 0 {
+		n += 9
+	}
 	if m.Binary != nil {
 		l = m.Binary.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2655,6 +2681,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.FormationId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
@@ -4028,6 +4058,16 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Seeds = append(m.Seeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Binary", wireType)
@@ -4730,6 +4770,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AncestorClusterIds = append(m.AncestorClusterIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormationId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {

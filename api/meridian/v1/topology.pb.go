@@ -662,7 +662,9 @@ type ClusterSettings struct {
 	InitialNodeCount  uint32 `protobuf:"varint,3,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
 	InitialShardCount uint32 `protobuf:"varint,4,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
 	// Set if the initial shards start from a backup.
-	Restore       *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Drawn at random when the first nodes form the cluster. Empty before that, and in a cluster of the first three releases.
+	FormationId   string `protobuf:"bytes,6,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *ClusterSettings) GetRestore() *RestoreSource {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *ClusterSettings) GetFormationId() string {
+	if x != nil {
+		return x.FormationId
+	}
+	return ""
 }
 
 type RestoreSource struct {
@@ -2149,14 +2158,15 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13deleted_expire_time\x18\b \x01(\x03R\x11deletedExpireTime\x12(\n" +
 	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\x12%\n" +
 	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\"\xe9\x01\n" +
+	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\"\x8c\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\xe7\x01\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\x12!\n" +
+	"\fformation_id\x18\x06 \x01(\tR\vformationId\"\xe7\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +

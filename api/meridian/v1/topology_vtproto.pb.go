@@ -187,6 +187,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.InitialNodeCount = m.InitialNodeCount
 	r.InitialShardCount = m.InitialShardCount
 	r.Restore = m.Restore.CloneVT()
+	r.FormationId = m.FormationId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -924,6 +925,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
+		return false
+	}
+	if this.FormationId != that.FormationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2238,6 +2242,13 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormationId) > 0 {
+		i -= len(m.FormationId)
+		copy(dAtA[i:], m.FormationId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormationId)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -3798,6 +3809,10 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormationId)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5887,6 +5902,38 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 			if err := m.Restore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormationId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
