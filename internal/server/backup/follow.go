@@ -120,6 +120,9 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if err := f.loadState(); err != nil && !errors.Is(err, errObjectFailure) {
 		return fmt.Errorf("read the continuous backup: %w", err)
 	}
+	if err := archive.VerifyStore(store, baseDirectory); errors.Is(err, archive.ErrConditionalWriteIgnored) {
+		return err
+	}
 	baseContext, cancelBase := context.WithCancel(ctx)
 	stopTime, err := f.run(baseContext, workContext)
 	if cancelBase(); f.baseResults != nil {

@@ -43,7 +43,7 @@ type Config struct {
 // Store is a history.ObjectStore that also holds a continuous backup. A name may start with one directory and a slash.
 type Store interface {
 	history.ObjectStore
-	// CreateObject is PutObject, but fails if the object exists and the store can tell.
+	// CreateObject is PutObject, but fails with fs.ErrExist if the object exists. VerifyStore checks that.
 	CreateObject(name string, content []byte) error
 	// ListObjects returns the objects in directory whose names, with the directory, are above startAfter, in order.
 	ListObjects(directory, startAfter string) ([]Object, error)

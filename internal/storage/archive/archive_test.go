@@ -67,6 +67,7 @@ func checkListing(t *testing.T, location string) {
 			t.Fatalf("ListObjects after %q returned %v and error %v, expected %v", startAfter, actual, err, expected)
 		}
 	}
+	requireNoError(t, VerifyStore(store, "list"))
 	assertListed("")
 	for _, name := range []string{"list/20", "list/1", "list/3", "list-other/2"} {
 		requireNoError(t, store.CreateObject(name, []byte(name)))

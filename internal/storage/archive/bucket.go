@@ -13,11 +13,11 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/dovetailforge/meridian/internal/base/dial"
 )
@@ -40,8 +40,8 @@ type bucketStore struct {
 	requestTimeout time.Duration
 }
 
-// openBucket makes no request, so a node starts while the store is down. The credentials and the region
-// come only from the environment variables that AWS defines.
+// openBucket makes no request, so a node starts while the store is down. The environment variables
+// that AWS defines select the credentials and the region.
 func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	parsed, err := url.Parse(location)
 	if err != nil || parsed.User != nil {
@@ -58,7 +58,7 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	}
 	transport.DialContext = dial.Dialer{Timeout: dialTimeout}.DialContext
 	client, err := minio.New(parsed.Host, &minio.Options{
-		Creds: credentials.NewEnvAWS(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
+		Creds: selectCredentials(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
 		Transport: transport,
 	})
 	if err != nil {
@@ -187,7 +187,7 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	return describeError(ctx, err)
 }
 
-// ListObjects implements Store.
+// ListObjects implements Store. It relies neither on the order of a listing nor on its start-after parameter.
 func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
 	ctx, noteProgress, cancel := b.newTransferContext(0)
 	defer cancel()
@@ -199,8 +199,11 @@ func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Objec
 		if noteProgress(); listed.Err != nil {
 			return nil, describeError(ctx, listed.Err)
 		}
-		objects = append(objects, Object{path.Join(directory, path.Base(listed.Key)), listed.Size, listed.LastModified.UnixNano()})
+		if name := path.Join(directory, path.Base(listed.Key)); name > startAfter {
+			objects = append(objects, Object{name, listed.Size, listed.LastModified.UnixNano()})
+		}
 	}
+	slices.SortFunc(objects, func(left, right Object) int { return strings.Compare(left.Name, right.Name) })
 	return objects, context.Cause(ctx)
 }
 
