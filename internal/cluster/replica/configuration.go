@@ -70,6 +70,14 @@ func (c configuration) toConfState() *raftpb.ConfState {
 	return state
 }
 
+// addJoiningVoters returns the joint configuration of c and of c with the further voters ids. It keeps the index of c.
+func (c configuration) addJoiningVoters(ids []ID) configuration {
+	added := subtractIDs(ids, c.voters)
+	c.voters, c.joining = slices.Sorted(slices.Values(slices.Concat(c.voters, added))), slices.Sorted(slices.Values(slices.Concat(c.joining, added)))
+	c.learners = subtractIDs(c.learners, added)
+	return c
+}
+
 func (c configuration) isJoint() bool { return len(c.joining)+len(c.leaving) > 0 }
 
 func (c configuration) hasVoter(id ID) bool { return slices.Contains(c.voters, id) }

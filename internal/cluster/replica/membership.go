@@ -18,9 +18,12 @@ import (
 // a new replica: it invites a node, which creates an empty replica with a random ID and answers with that.
 // A node that has lost a replica says so in answer to a heartbeat, and is invited like any other.
 //
+// Every change of the voters goes through a joint configuration, whose quorums are a majority of the old set and a
+// majority of the new one. Raft would allow a difference of one voter without that, because the quorums intersect. But
+// they may intersect in a single replica, and recovery.go must not depend on the disk of any one replica.
+//
 // The nodes of a placement are in distinct racks, but a new voter may share a rack with the one that it replaces.
-// The two are therefore never in one voter set: they are exchanged through a joint configuration, whose quorums
-// are a majority of the old set and a majority of the new one. The loss of a rack then costs each set one voter.
+// The two are therefore exchanged in one change, and never in one voter set. The loss of a rack costs each set one voter.
 //
 // A removed replica deletes itself only on the leader's word, given once the configuration is settled: an
 // entry appended after the change has committed, so a quorum has stored a commit index that covers the change.
@@ -60,11 +63,7 @@ func (g *group) setConfiguration(next configuration) {
 	g.host.isStatusStale = true
 }
 
-func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
-	if entry.GetIndex() <= g.configuration.index {
-		// The configuration came from a peer: see peer_checkpoint.go.
-		return
-	}
+func (g *group) decodeChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	var change interface {
 		proto.Message
 		raftpb.ConfChangeI
@@ -75,7 +74,15 @@ func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		panic(fmt.Sprintf("group %d: entry %d is not a configuration change: %v", g.id, entry.GetIndex(), err))
 	}
-	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(change)))
+	return change.AsV2()
+}
+
+func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
+	if entry.GetIndex() <= g.configuration.index {
+		// The configuration came from a peer: see peer_checkpoint.go.
+		return
+	}
+	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(g.decodeChange(entry))))
 	g.broadcastLogReaders()
 	if g.isLeader() {
 		g.leading.settleIndex = g.lastEntry.index + 1
@@ -98,14 +105,15 @@ func (g *group) canProposeChange() bool { return !g.hasPendingChange() && !g.lea
 
 func (g *group) canChangeMembers() bool { return g.canProposeChange() && !g.configuration.isJoint() }
 
+// proposeChange adds or removes the learner id.
 func (g *group) proposeChange(changeType raftpb.ConfChangeType, id ID) {
 	g.logger.Info("changing members", "change", changeType.String(), "member", id.String())
 	g.submitChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
 }
 
-// proposeVoters proposes voters, which are members, as the new voter set. A difference of one voter needs no joint configuration.
+// proposeVoters proposes the joint configuration of the present voters and of voters, which are members.
 func (g *group) proposeVoters(voters []ID) {
-	change := &raftpb.ConfChangeV2{}
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
 	addChanges := func(changeType raftpb.ConfChangeType, ids []ID) {
 		for _, id := range ids {
 			g.logger.Info("changing members", "change", changeType.String(), "member", id.String())
@@ -114,10 +122,22 @@ func (g *group) proposeVoters(voters []ID) {
 	}
 	addChanges(raftpb.ConfChangeAddNode, subtractIDs(voters, g.configuration.voters))
 	addChanges(raftpb.ConfChangeRemoveNode, subtractIDs(g.configuration.voters, voters))
-	if len(change.Changes) > 1 {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
 	g.submitChange(change)
+}
+
+// listDirectPromotions returns the learners that an entry after the configuration makes voters without a joint
+// configuration. Only the logs of earlier releases have such entries.
+func (g *group) listDirectPromotions() (promoted []ID) {
+	for index, entry := range g.log.configurationChanges {
+		if index <= g.configuration.index {
+			continue
+		}
+		change := g.decodeChange(entry)
+		if _, isJoint := change.EnterJoint(); !isJoint && len(change.Changes) == 1 && change.Changes[0].GetType() == raftpb.ConfChangeAddNode {
+			promoted = append(promoted, ID(change.Changes[0].GetNodeId()))
+		}
+	}
+	return promoted
 }
 
 // leaveJointConfiguration removes the leaving voters. A leader that is one of them first transfers the leadership.
@@ -209,7 +229,7 @@ func (g *group) advanceLearner(learner *member, nodes []platform.NodeID) bool {
 	case replacedIndex < 0 || !g.isLost(g.getMember(voters[replacedIndex])):
 		return false
 	case !isMoving && (len(voters)-1)/2 >= len(nodes)/2:
-		g.proposeChange(raftpb.ConfChangeRemoveNode, voters[replacedIndex])
+		g.proposeVoters(slices.Delete(slices.Clone(voters), replacedIndex, replacedIndex+1))
 	case g.isReadyToVote(learner.id):
 		g.proposeVoters(slices.Replace(slices.Clone(voters), replacedIndex, replacedIndex+1, learner.id))
 	default:

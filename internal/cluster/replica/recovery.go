@@ -30,6 +30,21 @@ import (
 //
 // In a joint configuration the voters are those of both sets, and a quorum is a majority of each.
 //
+// Both arguments need an intact replica that answers in every quorum that the suspect one was part of. A configuration
+// takes effect on each replica when that learns of its commit, so those quorums need not be of C, the newest configuration
+// that a reply names. Assume that every majority of a voter set has an intact replica.
+//
+//   - Every quorum of the configuration before C, and of the one after it, contains a majority of a voter set of C, because
+//     voters change only through joint configurations. So it has an intact voter of C, and meets every quorum of C.
+//   - No later configuration is in effect. A quorum of the one after C would have stored that change, each of its replicas
+//     together with a commit index that covers the change before. Its intact voter of C would have named a newer one than C.
+//   - No earlier configuration has elected a leader since C was committed. Such a candidate lacks the entry of C, and its
+//     quorum meets the one that stored that entry. All that was committed under it precedes that entry.
+//
+// A promotion without a joint configuration breaks the first point: of three voters, the new one and a suspect one are a quorum,
+// and the third may never learn of the commit. A log of an earlier release can end with such a change, so a reply names its
+// learner as a joining voter of C.
+//
 // A suspect replica never gives up its ID or its data, so an operator can always confirm its disk.
 
 // maxProbeRetryCount is how often the first round is repeated before a trusted quorum ends it: 1 s by default.
@@ -137,17 +152,22 @@ func (g *group) handleProbe(m *message) {
 		entry:         getLaterEntry(g.lastEntry, g.floor),
 		committedTerm: g.dispatched.term,
 		isTrusted:     g.isTrusted(),
-		configuration: g.getKnownConfiguration(),
-	}
-	if g.mayBeEarlyImage() {
-		// No commit has depended on a learner, and a voter must not take its floor from a second history.
-		reply.entry, reply.committedTerm, reply.isTrusted, reply.configuration = g.floor, 0, false, g.initial
 	}
 	var records []wal.Record
 	if g.hardState != g.writtenHardState {
 		records = append(records, g.takeHardStateRecord())
 	}
-	g.write(func([]wal.Location) { g.sendMessage(reply) }, records...)
+	g.write(func([]wal.Location) { g.sendProbeReply(reply) }, records...)
+}
+
+// sendProbeReply is called once the log that reply reports is durable, and thus in g.log.
+func (g *group) sendProbeReply(reply message) {
+	reply.configuration = g.getKnownConfiguration().addJoiningVoters(g.listDirectPromotions())
+	if g.mayBeEarlyImage() {
+		// No commit has depended on a learner, and a voter must not take its floor from a second history.
+		reply.entry, reply.committedTerm, reply.isTrusted, reply.configuration = g.floor, 0, false, g.initial
+	}
+	g.sendMessage(reply)
 }
 
 func (g *group) handleProbeReply(m *message) {
@@ -157,6 +177,8 @@ func (g *group) handleProbeReply(m *message) {
 	}
 	if m.configuration.index > r.configuration.index {
 		r.configuration = m.configuration
+	} else if m.configuration.index == r.configuration.index {
+		r.configuration = r.configuration.addJoiningVoters(m.configuration.joining)
 	}
 	r.highestTerm, r.highestEntry = max(r.highestTerm, m.term), getLaterEntry(r.highestEntry, m.entry)
 	r.committedTerm = max(r.committedTerm, m.committedTerm)

@@ -84,6 +84,8 @@ func (s imageScenario) checkImageIsRebuilt(t *testing.T) {
 	c.nodes[3].Kill()
 	c.putJoinToken(2000, false)
 	c.RunFor(time.Second)
+	// A commit may be in flight at this instant.
+	c.RunUntil(func() bool { return c.nodes[1].agent.State().Version == c.nodes[2].agent.State().Version }, 10*time.Millisecond)
 	if state, expected := c.nodes[1].agent.State(), c.nodes[2].agent.State(); !state.EqualVT(expected.Topology) || !state.FindCredential(1).GetRevoked() {
 		c.t.Fatalf("node 1 has version %d and %d credentials, expected the State of node 2 (version %d, %d credentials) with credential 1 revoked",
 			state.Version, len(state.Credentials), expected.Version, len(expected.Credentials))

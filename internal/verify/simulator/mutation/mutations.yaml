@@ -252,8 +252,8 @@
   expected_violation: "probe reply sent before"
   target: replica
   file: internal/cluster/replica/recovery.go
-  original: "g.write(func([]wal.Location) { g.sendMessage(reply) }, records...)"
-  mutated: "g.write(func([]wal.Location) {}, records...); g.sendMessage(reply)"
+  original: "g.write(func([]wal.Location) { g.sendProbeReply(reply) }, records...)"
+  mutated: "g.write(func([]wal.Location) {}, records...); g.sendProbeReply(reply)"
 - name: acknowledge-unlogged-message
   expected_violation: "has committed them up to"
   target: ledger
