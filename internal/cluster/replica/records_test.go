@@ -13,7 +13,7 @@ import (
 func TestUnknownStoredEnumIsAnErrorButNotCorruption(t *testing.T) {
 	for expected, record := range map[string]wal.Record{
 		"record kind 99": {Header: beginRecord(99, 1)},
-		"data version 2": encodeDataVersion(dataVersion + 1),
+		"data version 3": encodeDataVersion(dataVersion + 1),
 		"origin 3":       encodeDescriptor(1, descriptor{replica: InitialID(1), origin: 3}),
 		"type 9":         encodeEntry(1, newEntry(entryID{2, 5}, 9, nil)),
 	} {
