@@ -31,7 +31,8 @@ const (
 // Credentials manages access to the cluster. It requires the operator role.
 type CredentialsClient interface {
 	CreateCredential(ctx context.Context, in *Credential, opts ...grpc.CallOption) (*CreatedCredential, error)
-	// RevokeCredential is permanent. Every node closes the credential's open streams.
+	// RevokeCredential is permanent. It succeeds only once every shard refuses the credential and has decided its
+	// transactions. After UNAVAILABLE the cluster completes a stored revocation by itself; repeat the call to wait for that.
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 }
@@ -81,7 +82,8 @@ func (c *credentialsClient) ListCredentials(ctx context.Context, in *ListCredent
 // Credentials manages access to the cluster. It requires the operator role.
 type CredentialsServer interface {
 	CreateCredential(context.Context, *Credential) (*CreatedCredential, error)
-	// RevokeCredential is permanent. Every node closes the credential's open streams.
+	// RevokeCredential is permanent. It succeeds only once every shard refuses the credential and has decided its
+	// transactions. After UNAVAILABLE the cluster completes a stored revocation by itself; repeat the call to wait for that.
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	mustEmbedUnimplementedCredentialsServer()

@@ -627,7 +627,11 @@ func (x *ResolveRequest) GetWithoutSession() bool {
 	return false
 }
 
-// OpenSession starts the location's next incarnation and revokes the leases of the earlier ones.
+// OpenSession starts the location's next incarnation and revokes the leases of the earlier ones. It succeeds only
+// once those can commit on no shard, and gets CODE_UNAVAILABLE until then. Repeat it with the same request_id: the
+// session does not expire during that wait. A location whose earlier sessions are all fenced needs only its own shard.
+//
+// A ResolveRequest shows only that the incarnation was assigned, and nothing about the earlier ones.
 type OpenSession struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location uint64                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"`
@@ -636,9 +640,12 @@ type OpenSession struct {
 	// The session expires after this time without a renewal, and up to 500 ms later. 0 means 10,000, and the maximum
 	// is 3,600,000. While the renewals of many sessions are overdue together, it lasts up to five timeouts longer, and
 	// at most 60 s longer. A new leader of the location's shard starts the timeout again.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Succeed without the shards that are down or over 1 s behind, on which the earlier incarnations may still commit.
+	// SessionResult.unconfirmed_shards names them. A retry may change this field.
+	AcceptPartialFence bool `protobuf:"varint,4,opt,name=accept_partial_fence,json=acceptPartialFence,proto3" json:"accept_partial_fence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OpenSession) Reset() {
@@ -692,6 +699,15 @@ func (x *OpenSession) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *OpenSession) GetAcceptPartialFence() bool {
+	if x != nil {
+		return x.AcceptPartialFence
+	}
+	return false
+}
+
+// RenewSession gets CODE_SESSION_REVOKED once its session has ended and can commit on no shard. Between
+// those two events it gets CODE_UNAVAILABLE.
 type RenewSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -791,8 +807,11 @@ type SessionResult struct {
 	TimeoutMs uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The shards that have not confirmed the revocation of the earlier incarnations, which may commit there until it
 	// reaches them or a checkout replaces their lease. A shard stands also for those that were split from it without
-	// the answering leader's knowledge. The list is empty for a CloseSession.
+	// the answering leader's knowledge. The list is empty for a CloseSession, and for an OpenSession without
+	// accept_partial_fence.
 	UnconfirmedShards []uint32 `protobuf:"varint,3,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
+	// The incarnations up to this one can commit on no shard.
+	FencedIncarnation uint64 `protobuf:"varint,4,opt,name=fenced_incarnation,json=fencedIncarnation,proto3" json:"fenced_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -846,6 +865,13 @@ func (x *SessionResult) GetUnconfirmedShards() []uint32 {
 		return x.UnconfirmedShards
 	}
 	return nil
+}
+
+func (x *SessionResult) GetFencedIncarnation() uint64 {
+	if x != nil {
+		return x.FencedIncarnation
+	}
+	return 0
 }
 
 // GetRoutes asks where the leaders of the shards are. A request that goes straight to its leader saves a round
@@ -1037,22 +1063,24 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12'\n" +
-	"\x0fwithout_session\x18\x03 \x01(\bR\x0ewithoutSession\"g\n" +
+	"\x0fwithout_session\x18\x03 \x01(\bR\x0ewithoutSession\"\x99\x01\n" +
 	"\vOpenSession\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\x04R\blocation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\">\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x120\n" +
+	"\x14accept_partial_fence\x18\x04 \x01(\bR\x12acceptPartialFence\">\n" +
 	"\fRenewSession\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\">\n" +
 	"\fCloseSession\x12.\n" +
-	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\"\x8d\x01\n" +
+	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\"\xbc\x01\n" +
 	"\rSessionResult\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12-\n" +
-	"\x12unconfirmed_shards\x18\x03 \x03(\rR\x11unconfirmedShards\".\n" +
+	"\x12unconfirmed_shards\x18\x03 \x03(\rR\x11unconfirmedShards\x12-\n" +
+	"\x12fenced_incarnation\x18\x04 \x01(\x04R\x11fencedIncarnation\".\n" +
 	"\tGetRoutes\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"\xc9\x01\n" +
 	"\x06Routes\x12\x16\n" +

@@ -277,6 +277,7 @@ func (m *OpenSession) CloneVT() *OpenSession {
 	r := new(OpenSession)
 	r.Location = m.Location
 	r.TimeoutMs = m.TimeoutMs
+	r.AcceptPartialFence = m.AcceptPartialFence
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -334,6 +335,7 @@ func (m *SessionResult) CloneVT() *SessionResult {
 	r := new(SessionResult)
 	r.Session = m.Session.CloneVT()
 	r.TimeoutMs = m.TimeoutMs
+	r.FencedIncarnation = m.FencedIncarnation
 	if rhs := m.UnconfirmedShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -953,6 +955,9 @@ func (this *OpenSession) EqualVT(that *OpenSession) bool {
 	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
+	if this.AcceptPartialFence != that.AcceptPartialFence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1021,6 +1026,9 @@ func (this *SessionResult) EqualVT(that *SessionResult) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FencedIncarnation != that.FencedIncarnation {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1754,6 +1762,16 @@ func (m *OpenSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptPartialFence {
+		i--
+		if m.AcceptPartialFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -1889,6 +1907,11 @@ func (m *SessionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIncarnation))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.UnconfirmedShards) > 0 {
 		var pksize2 int
@@ -2380,6 +2403,9 @@ func (m *OpenSession) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.AcceptPartialFence {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2431,6 +2457,9 @@ func (m *SessionResult) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FencedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4027,6 +4056,26 @@ func (m *OpenSession) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptPartialFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptPartialFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4382,6 +4431,25 @@ func (m *SessionResult) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedShards", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedIncarnation", wireType)
+			}
+			m.FencedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -45,7 +45,7 @@ const (
 	// 3xx: fenced. Final for this lease or session, and not stored under the request ID.
 	// A named lease is not the account's live lease, or belongs to another session.
 	Code_CODE_STALE_LEASE Code = 300
-	// The session of a checkout or renewal has expired, was closed or was replaced.
+	// The session of a checkout or renewal has expired, was closed or was replaced, and can commit on no shard.
 	Code_CODE_SESSION_REVOKED Code = 301
 	// 4xx: rejected by a guard. Final, and stored under the request ID. Code 400 with closure.sessions_only
 	// is final only for requests with a session.

@@ -79,7 +79,9 @@ type Command struct {
 	// Fingerprint is a hash of the body of an action or an OpenSession: it omits Session, the legs' epochs and Operator.
 	Fingerprint uint64
 	Session     Session
-	Number      uint64
+	// CredentialID is that of the caller. It is 0 in the cluster's own commands and before EntryVersion5. Fingerprint omits it.
+	CredentialID uint64
+	Number       uint64
 	// Legs lists each account of the footprint once. The actor, if there is one, is first.
 	Legs         []Leg
 	Operations   []Operation

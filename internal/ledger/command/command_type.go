@@ -37,7 +37,7 @@ const (
 	TypeRead Type = 12
 	// TypeResolve uses Actor, RequestID and IsWithoutSession, and Number, Payload and Flag as SetResolver sets them.
 	TypeResolve Type = 13
-	// TypeOpenSession uses Actor (the location), RequestID and Number (the timeout in milliseconds).
+	// TypeOpenSession uses Actor (the location), RequestID, Number (the timeout in milliseconds) and Flag (accept a partial fence).
 	TypeOpenSession Type = 14
 	// TypeRenewSession uses Actor (the location) and Session.
 	TypeRenewSession Type = 15
@@ -121,11 +121,14 @@ const (
 	// BarrierVoted waits for the decision of every transaction for which the shard had voted when the query arrived. Another
 	// shard may have acknowledged any of them. It logs nothing, and depends on no wall time.
 	BarrierVoted Barrier = 6
+	// BarrierRevoked logs the revocation of the credential Number, unless the shard has it. It waits for that entry, and
+	// for the decision of that credential's transactions.
+	BarrierRevoked Barrier = 8
 	// BarrierNotifications waits for the notifications that Payload, a poll of package notification, asks for.
 	BarrierNotifications Barrier = 7
 )
 
 var knownBarriers = [256]bool{
 	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
-	BarrierVoted: true, BarrierNotifications: true,
+	BarrierVoted: true, BarrierRevoked: true, BarrierNotifications: true,
 }

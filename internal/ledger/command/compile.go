@@ -97,6 +97,7 @@ func (c *Compiler) compileOpenSession(open *meridianv1.OpenSession) {
 	c.enterMessage("open_session")
 	c.setActor(TypeOpenSession, "location", open.GetLocation())
 	c.setRequestID(open.GetRequestId())
+	c.command.Flag = open.GetAcceptPartialFence()
 	if c.command.Number = uint64(open.GetTimeoutMs()); c.command.Number == 0 {
 		c.command.Number = DefaultSessionTimeoutMilliseconds
 	} else if c.command.Number > MaxSessionTimeoutMilliseconds {

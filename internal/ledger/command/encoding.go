@@ -26,6 +26,7 @@ const (
 	hasOrderOptions
 	hasWithoutSession
 	hasMoveLimit
+	hasCredentialID
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -116,7 +117,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
-		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit)
+		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit) | selectBit(c.CredentialID != 0, hasCredentialID)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -132,6 +133,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	if mask&hasOperator != 0 {
 		buffer = codec.AppendBytes(buffer, c.Operator)
 	}
+	if mask&hasCredentialID != 0 {
+		buffer = codec.AppendFixed64(buffer, c.CredentialID)
+	}
 	return c.appendBody(buffer, mask)
 }
 
@@ -142,7 +146,9 @@ func (c *Command) AppendBody(buffer []byte) []byte {
 		body := *c
 		body.Number, c = 0, &body
 	}
-	return c.appendBody(codec.AppendBool(append(buffer, byte(c.Type)), c.Flag), ^uint64(0))
+	// The retry of an open may accept a partial fence, and keep its session.
+	flag := c.Flag && c.Type != TypeOpenSession
+	return c.appendBody(codec.AppendBool(append(buffer, byte(c.Type)), flag), ^uint64(0))
 }
 
 func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
@@ -261,6 +267,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if mask&hasOperator != 0 {
 		c.Operator = reader.Bytes()
+	}
+	if mask&hasCredentialID != 0 {
+		c.CredentialID = reader.Fixed64()
 	}
 	scopes, descriptor := c.decodeBody(&reader, mask), &typeDescriptors[c.Type]
 	switch {
