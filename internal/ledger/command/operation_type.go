@@ -35,6 +35,7 @@ const (
 
 	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
 	// accepts as much of the money as fits its wallet. With Container, Amount is 0 and the leg is not a deposit.
+	// Attributes holds encoded OrderReport values, which go into the history of the account.
 	OperationSettle OperationType = 13
 	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
 	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/uint128"
@@ -264,11 +265,25 @@ func (m *committer) commitSettlement() {
 }
 
 func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64, containerID uint64) {
+	m.addReportEffects(operation)
 	m.addMarketMoneyEffect(local, operation.Asset, acceptedMoney)
 	if operation.Key > 0 {
 		m.deliverStack(local, operation.Asset, int64(operation.Key), containerID)
 	}
 	if acceptedMoney < operation.Amount {
 		local.account.addPayableMarkers(operation.Asset, 1)
+	}
+}
+
+// addReportEffects adds an effect for each command.OrderReport of the operation settle.
+func (m *committer) addReportEffects(settle *command.Operation) {
+	for reader := codec.NewReader(settle.Attributes); reader.Len() > 0; {
+		report, metadata := command.ReadOrderReport(&reader)
+		added := m.effects.Add(meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED, settle.Account)
+		if report.IsExpiry {
+			added.Type = meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED
+		}
+		added.Commodity, added.OrderId, added.Side, added.Price, added.Attributes = settle.Asset, report.OrderID, report.Side, report.Price, metadata
+		added.Quantity, added.Amount, added.RemainingQuantity = report.Quantity, report.Fee, report.RemainingQuantity
 	}
 }

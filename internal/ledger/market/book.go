@@ -13,10 +13,11 @@ const (
 // The estimated resident sizes, with index entries.
 const (
 	bookHeaderBytes   = 192
-	bookContentsBytes = 1280
+	bookContentsBytes = 1536
 	orderBytes        = 64 + 32
 	traderBytes       = 80 + 32
 	levelBytes        = 40 + 24
+	reportBytes       = 64
 	expiryBytes       = 24
 	candleBytes       = 48
 	detailsBytes      = 32 + 64 + 32
@@ -71,6 +72,7 @@ type bookContents struct {
 	// firstChangedCandle is the number of the first candle that differs from its row.
 	firstChangedCandle     uint64
 	orderRows, payableRows rowTracker
+	reports                reportTable
 	// details is keyed by the IDs of open orders, and deliveries by account. Each is nil until its first entry.
 	details    map[uint64]*orderDetails
 	deliveries map[uint64][]delivery
@@ -123,6 +125,8 @@ type trader struct {
 	// sequence is the position in a payableQueue, or 0 if the trader has nothing to settle.
 	sequence                 uint64
 	openOrders, closedOrders orderList
+	// reports is singly linked through report.next.
+	reports orderList
 }
 
 // The indexes of order.links.
@@ -317,7 +321,7 @@ func (c *bookContents) releaseVectors() {
 	for _, owner := range [...]interface{ release() }{
 		&c.levels.firstChunk, &c.levels.free, &c.bids, &c.asks, &c.orders.firstChunk, &c.orders.free,
 		&c.traders.firstChunk, &c.traders.free, &c.openOrderIndexes, &c.traderIndexes, &c.expiries.entries.firstChunk,
-		&c.candles, &c.orderRows, &c.payableRows,
+		&c.candles, &c.orderRows, &c.payableRows, &c.reports.firstChunk, &c.reports.free, &c.reports.rows,
 	} {
 		owner.release()
 	}
@@ -326,5 +330,5 @@ func (c *bookContents) releaseVectors() {
 func (c *bookContents) estimateBytes() int64 {
 	return bookContentsBytes + int64(c.orders.length)*orderBytes + int64(c.traders.length)*traderBytes +
 		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(c.candles.length)*candleBytes +
-		int64(len(c.details))*detailsBytes
+		int64(c.reports.length)*reportBytes + int64(len(c.details)+len(c.reports.metadata))*detailsBytes
 }

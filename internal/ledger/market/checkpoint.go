@@ -1,6 +1,9 @@
 package market
 
 import (
+	"bytes"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
@@ -58,7 +61,7 @@ func (m *Market) WriteCheckpoint() (complete bool) {
 		if b.changedGeneration < state.generation {
 			b.captureChanges()
 		}
-		if rowBudget = b.payableRows.writeRows(b.orderRows.writeRows(rowBudget)); rowBudget <= 0 {
+		if rowBudget = b.reports.rows.writeRows(b.payableRows.writeRows(b.orderRows.writeRows(rowBudget))); rowBudget <= 0 {
 			return false
 		}
 		state.unwrittenBooks = state.unwrittenBooks[:last]
@@ -87,6 +90,7 @@ func (b *book) captureChanges() {
 	b.hasUncapturedChanges, b.dirtyBytes = false, 0
 	b.orderRows.capture()
 	b.payableRows.capture()
+	b.reports.rows.capture()
 	state := &b.market.checkpoint
 	state.writeHeader(&b.bookHeader)
 	for number := max(b.firstChangedCandle, b.getFirstCandleNumber(command.MaxCandleCount)); number < b.candleCount; number++ {
@@ -95,12 +99,16 @@ func (b *book) captureChanges() {
 	b.firstChangedCandle = b.candleCount
 }
 
-// writeRow writes the order or the payable at index.
+// writeRow writes the order, the report or the payable at index.
 func (b *book) writeRow(kind rowKind, index uint32) {
-	if buffer := b.market.checkpoint.value[:0]; kind == orderRow {
+	switch buffer := b.market.checkpoint.value[:0]; kind {
+	case orderRow:
 		terms := b.getTerms(index)
 		b.setRow(kind, b.orders.at(index).sequence, terms.append(buffer))
-	} else {
+	case reportRow:
+		r := b.reports.at(index)
+		b.setRow(kind, r.sequence, b.reports.appendReport(codec.AppendUint(buffer, b.traders.at(r.trader).account), index))
+	default:
 		t := b.traders.at(index)
 		b.setRow(kind, t.sequence, t.append(buffer, t.account, b.getDeliveries(t)))
 	}
@@ -124,6 +132,7 @@ func (m *Market) addContents(b *book) {
 	b.bookContents = &bookContents{
 		openOrderIndexes: newHashIndex(m.memory), traderIndexes: newHashIndex(m.memory), firstChangedCandle: b.candleCount,
 		orderRows: rowTracker{book: b, kind: orderRow}, payableRows: rowTracker{book: b, kind: payableRow},
+		reports: reportTable{rows: rowTracker{book: b, kind: reportRow}},
 	}
 	b.expiries.orders, b.expiries.memory = &b.orders, m.memory
 	m.residentBooks = append(m.residentBooks, b)
@@ -141,6 +150,9 @@ func (m *Market) loadContents(b *book) error {
 			b.setDeliveries(t, deliveries)
 			b.payableRows.markLoaded(index)
 			b.appendToQueue(index)
+		},
+		visitReport: func(sequence, account uint64, stored command.OrderReport, metadata []byte) {
+			b.reports.rows.markLoaded(b.insertReport(report{OrderReport: stored, sequence: sequence, trader: b.findOrAddTrader(account)}, bytes.Clone(metadata)))
 		},
 		visitCandle: func(stored candle) { b.candles.addElement(m.memory, stored) },
 	})

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
@@ -59,6 +60,7 @@ func (b *book) expireOrder(index uint32, effects *effect.List) {
 	b.closeOrder(index)
 	money, goods := terms.getEscrow()
 	b.addOrderProceeds(b.orders.at(index).trader, &terms, money, goods)
+	b.reportOrder(b.orders.at(index).trader, &terms, command.OrderReport{IsExpiry: true})
 	b.addOrderEffect(effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED, &terms)
 }
 

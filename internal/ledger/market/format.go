@@ -16,7 +16,7 @@ import (
 //	rows.ShardSlot, headerTable, commodity
 //	slot, contentsTable, commodity, rowKind, number
 //
-// where number is the sequence number of an order or payable, or the ring index of a candle. The header
+// where number is the sequence number of an order, payable or report, or the ring index of a candle. The header
 // starts with the format version of all the book's rows. The store provides the checksums.
 //
 // The headers are adjacent, so that Open reads few blocks. Both halves of a split keep all of them, and ignore
@@ -40,6 +40,7 @@ const (
 	orderRow   rowKind = 1
 	payableRow rowKind = 2
 	candleRow  rowKind = 3
+	reportRow  rowKind = 4
 )
 
 // layoutKey precedes the headers, and holds layoutVersion. Every checkpoint has it.

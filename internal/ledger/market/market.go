@@ -137,7 +137,7 @@ func (m *Market) finishChange(b *book) {
 		b.nextExpireTime = expireTime
 		m.scheduleExpiry(b)
 	}
-	dirtyBytes := int64(1+b.orderRows.countDirtyRows()+b.payableRows.countDirtyRows()) * rowBytes
+	dirtyBytes := int64(1+b.orderRows.countDirtyRows()+b.payableRows.countDirtyRows()+b.reports.rows.countDirtyRows()) * rowBytes
 	m.dirtyBytes += dirtyBytes - b.dirtyBytes
 	b.dirtyBytes = dirtyBytes
 	m.updateResidentBytes(b)

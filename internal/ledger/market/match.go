@@ -74,11 +74,14 @@ func (e *execution) fillOrder(makerIndex uint32, fill, taker *orderTerms) {
 		b.reduceOrder(makerIndex, fill.quantity)
 		maker.prepaidFee = fill.prepaidFee
 	}
+	report := command.OrderReport{RemainingQuantity: maker.remainder}
 	if fill.side == buy {
 		b.addOrderProceeds(maker.trader, fill, 0, fill.quantity)
 	} else {
 		b.addPayable(maker.trader, value-fee, 0)
+		report.Fee = fee
 	}
+	b.reportOrder(maker.trader, fill, report)
 	e.outcome.FilledQuantity += fill.quantity
 	e.outcome.FilledValue += value
 	e.saleFees += fee

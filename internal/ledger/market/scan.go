@@ -48,6 +48,7 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 					payableGoods.Add(payableGoods, owed.goods.Big())
 				}
 			},
+			visitReport: func(uint64, uint64, command.OrderReport, []byte) {},
 			visitCandle: func(candle) {},
 		})
 		if err != nil {
@@ -81,10 +82,11 @@ func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, e
 	return headers, true, err
 }
 
-// contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.
+// contentsVisitor receives a book's orders, payables and reports in sequence order, and its candles in ring order.
 type contentsVisitor struct {
 	visitOrder   func(sequence uint64, terms orderTerms)
 	visitPayable func(sequence, account uint64, stored payable, deliveries []delivery)
+	visitReport  func(sequence, account uint64, stored command.OrderReport, metadata []byte)
 	visitCandle  func(stored candle)
 }
 
@@ -114,6 +116,10 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 			account, stored := readPayable(&row)
 			visitor.visitPayable(number, account, stored, readDeliveries(&row))
 			payableCount++
+		case reportRow:
+			account := row.Uint()
+			stored, metadata := command.ReadOrderReport(&row)
+			visitor.visitReport(number, account, stored, metadata)
 		case candleRow:
 			visitor.visitCandle(readCandle(&row))
 			candleCount++

@@ -20,6 +20,7 @@ func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command
 	c.Reset()
 	c.Type = command.TypeSettlement
 	entries, hasSeveralBooks := m.queues[destination].getEntries(), false
+	var encoder reportEncoder
 	for index := range entries {
 		if len(c.Legs) == command.MaxAccountCount || len(c.Operations)+minPayableOperationCount > command.MaxOperationCount {
 			return
@@ -29,23 +30,28 @@ func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command
 		if t == nil {
 			continue
 		}
+		reports, fits := encoder.encodeReports(entry.book, t)
+		if !fits {
+			return
+		}
 		// The traders of one book are distinct accounts.
 		hasSeveralBooks = hasSeveralBooks || entry.book != entries[0].book
 		if !hasSeveralBooks || !slices.ContainsFunc(c.Legs, func(leg command.Leg) bool { return leg.Account == t.account }) {
 			c.Legs = append(c.Legs, command.Leg{Account: t.account, Deposit: true})
 		}
-		entry.book.appendOperations(t, c)
+		entry.book.appendOperations(t, reports, c)
 	}
 }
 
-func (b *book) appendOperations(t *trader, c *command.Command) {
+func (b *book) appendOperations(t *trader, reports []byte, c *command.Command) {
 	appendOperation := func(operationType command.OperationType, amount int64, key uint64) {
 		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
 	}
 	// A payable leaves its queue only through an operation. One is empty if the fee took all the proceeds of a partial fill.
 	isEmpty := t.payable == payable{} && t.closedOrders.first == noIndex
-	if !t.money.IsZero() || !t.goods.IsZero() || isEmpty && b.market.entryVersion >= command.EntryVersion4 {
+	if !t.money.IsZero() || !t.goods.IsZero() || len(reports) > 0 || isEmpty && b.market.entryVersion >= command.EntryVersion4 {
 		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
+		c.Operations[len(c.Operations)-1].Attributes = reports
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.
 	if t.hasDeliveries && !b.appendDeliveries(t, c) || !t.money.FitsInt64() || !t.goods.FitsInt64() {
@@ -108,6 +114,7 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 			b.settleDelivery(t, operation, builtAt, effects)
 		case operation.Type == command.OperationSettle:
 			b.subtractProceeds(t, acceptedMoney, int64(operation.Key), builtAt, effects)
+			b.settleReports(t, operation.Attributes)
 			if acceptedMoney < operation.Amount {
 				// The account adds a marker of its own when it refuses money.
 				t.isSetAside = true
@@ -119,7 +126,7 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 			b.removeNotice(t, operation.Key)
 		}
 	}
-	if t.payable != (payable{}) || t.closedOrders.first != noIndex {
+	if t.payable != (payable{}) || t.closedOrders.first != noIndex || t.reports.first != noIndex {
 		b.enqueuePayable(traderIndex)
 	}
 	b.releaseTraderIfEmpty(traderIndex)

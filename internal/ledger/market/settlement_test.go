@@ -25,11 +25,15 @@ func TestSettlementSubtractsOnlyItsOwnAmounts(t *testing.T) {
 	f.placeOrder(buyer, buy, 100, 6)
 	inFlight := f.buildSettlement()
 	requireEqual(t, "legs", inFlight.Legs, []command.Leg{{Account: seller, Deposit: true}})
-	requireEqual(t, "first settlement", inFlight.Operations, []command.Operation{newSettle(seller, 594, 0)})
+	requireEqual(t, "first settlement", inFlight.Operations, []command.Operation{
+		addReports(newSettle(seller, 594, 0), command.OrderReport{OrderID: orderID, Side: sell, Price: 100, Quantity: 6, Fee: 6, RemainingQuantity: 4}),
+	})
 	f.placeOrder(buyer, buy, 100, 4)
 	f.restartMarket()
 	f.commitSettlement(inFlight, math.MaxInt64)
-	requireEqual(t, "second settlement", f.buildSettlement().Operations, []command.Operation{newSettle(seller, 396, 0), newNotice(seller, orderID)})
+	requireEqual(t, "second settlement", f.buildSettlement().Operations, []command.Operation{
+		addReports(newSettle(seller, 396, 0), command.OrderReport{OrderID: orderID, Side: sell, Price: 100, Quantity: 4, Fee: 4}), newNotice(seller, orderID),
+	})
 }
 
 func TestSettlementInFlightKeepsALaterMarker(t *testing.T) {
@@ -58,7 +62,8 @@ func TestRefusedProceedsStayClaimableAndBlockNobody(t *testing.T) {
 	f.RetryPayables()
 	settlement := f.buildSettlement()
 	requireEqual(t, "operations", settlement.Operations, []command.Operation{
-		newSettle(bystander, 10, 0), newNotice(bystander, orderID), newSettle(seller, 900, 0), newMarkerRemoval(seller, 1),
+		addReports(newSettle(bystander, 10, 0), command.OrderReport{OrderID: orderID, Side: sell, Price: 10, Quantity: 1}),
+		newNotice(bystander, orderID), newSettle(seller, 900, 0), newMarkerRemoval(seller, 1),
 	})
 	f.commitSettlement(settlement, math.MaxInt64)
 	requireEqual(t, "trader count", countTraders(f.books.Get(ore)), 0)

@@ -59,7 +59,8 @@ type book struct {
 	candles      []candle
 	isHalted     bool
 	// fees is nil for the default.
-	fees *meridianv1.BookFees
+	fees    *meridianv1.BookFees
+	reports orderReports
 }
 
 func (p *partition) getBook(commodity uint64) *book {
@@ -281,6 +282,8 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *meridianv1.Eff
 			p.reportStep(PromiseMatching, s, "order %d expired, but its expire time is %d", reduced.id, reduced.expireTime)
 		}
 	}
-	b.reduceOrder(reduced, effect.Quantity)
+	if b.reduceOrder(reduced, effect.Quantity); effect.Type == orderFilled || effect.Type == orderExpired {
+		p.expectReport(b, effect, reduced.remainder, money != 0 || goods != 0)
+	}
 	b.addPayable(effect.Account, effect.ContainerId, money, goods)
 }

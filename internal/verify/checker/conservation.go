@@ -110,7 +110,7 @@ func (p *preparer) checkEffectTypes(s *step) {
 	for _, effect := range s.record.Effects {
 		var expectedKind string
 		switch effect.Type {
-		case payableSettled, moneyFromMarket, itemFromMarket:
+		case payableSettled, moneyFromMarket, itemFromMarket, fillReported, expiryReported:
 			expectedKind = kindSettlement
 		case orderExpired:
 			if expectedKind = kindExpiry; s.record.Kind == kindFreezeCancellation {

@@ -36,6 +36,8 @@ const (
 	leaseReturned     = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED
 	accountFrozen     = meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN
 	drawLocationsSet  = meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET
+	fillReported      = meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED
+	expiryReported    = meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED
 	sessionRevoked    = meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED
 	orderRested       = meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED
 	orderFilled       = meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED
@@ -86,10 +88,10 @@ func getMoneyChange(effect *meridianv1.Effect) int64 {
 type change struct {
 	account, counterparty, item, container, version, related, order, key, epoch, attributes, list uint64
 
-	quantity, amount, price, expireTime int64
-	itemType, currency, commodity, flag uint32
-	side                                meridianv1.Side
-	effectType                          meridianv1.EffectType
+	quantity, amount, price, expireTime, remainingQuantity int64
+	itemType, currency, commodity, flag                    uint32
+	side                                                   meridianv1.Side
+	effectType                                             meridianv1.EffectType
 }
 
 func newChange(effect *meridianv1.Effect) change {
@@ -99,7 +101,7 @@ func newChange(effect *meridianv1.Effect) change {
 		key: effect.Key, epoch: effect.Epoch, attributes: hashAttributes(effect.Attributes),
 		list: hashItemIDs(effect.ItemIds), quantity: effect.Quantity, amount: effect.Amount, price: effect.Price,
 		expireTime: effect.ExpireTime, itemType: effect.ItemType, currency: effect.Currency,
-		commodity: effect.Commodity, flag: encodeFlag(effect.Flag), side: effect.Side,
+		commodity: effect.Commodity, flag: encodeFlag(effect.Flag), side: effect.Side, remainingQuantity: effect.RemainingQuantity,
 	}
 	if effect.Items != nil {
 		result.list = hashColumns(effect.Items)

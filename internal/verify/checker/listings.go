@@ -76,7 +76,7 @@ func (p *partition) indexHistory(t *task) {
 	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, xxh3.HashString(record.Kind)}
 	isListed := t.kind == subjectRelatedAccount || t.kind == subjectAccount && record.Actor == t.subject
 	for _, effect := range t.effects {
-		if t.kind == subjectBook || !isBookEffect(effect) && effect.Account == t.subject {
+		if t.kind == subjectBook && !isReport(effect) || t.kind != subjectBook && !isBookEffect(effect) && effect.Account == t.subject {
 			entry.effectDigest += newChange(effect).digest()
 			isListed = true
 		}

@@ -78,7 +78,9 @@ func (p *partition) replayTransaction(t *task) {
 			p.compareExecution(t, PromiseMatching)
 			p.compareOrderResult(s)
 		}
-		p.applyBookEffects(s, b, t.effects)
+		if p.applyBookEffects(s, b, t.effects); s.record.Kind == kindSettlement {
+			p.checkReports(s, b, t.effects)
+		}
 	case subjectAccount:
 		a := p.getAccount(t.subject)
 		p.checkFence(s, a)

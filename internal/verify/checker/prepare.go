@@ -155,7 +155,7 @@ func (p *preparer) routeRecord(record *meridianv1.TransactionRecord) {
 		}
 	}
 	for _, effect := range record.Effects {
-		if isBookEffect(effect) {
+		if isBookEffect(effect) || isReport(effect) {
 			p.addRoute(subjectBook, uint64(effect.Commodity), effect)
 		}
 		if !isBookEffect(effect) || isOrderEffect(effect) || isDelivery(effect) {
