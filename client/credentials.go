@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,6 +30,9 @@ type Credentials struct {
 	Addresses []string `json:"addresses"`
 	// ClusterID is pinned: a node of another cluster, such as a restored copy, is refused.
 	ClusterID string `json:"cluster_id"`
+	// FormationID, if not empty, is pinned too. It tells the cluster from another that a copy of the data directory of `meridian init`
+	// has formed. The files from `meridian init` precede the formation, and a Client then pins the first one that it reaches.
+	FormationID string `json:"formation_id,omitempty"`
 	// CACertificate is the cluster's certificate authority, in PEM form.
 	CACertificate string `json:"ca_certificate"`
 	// Token is the secret that carries the caller's name and role.
@@ -62,7 +67,7 @@ func (c *Credentials) Save(path string) error {
 	return nil
 }
 
-// NewTLSConfig returns a configuration that accepts only the nodes of this cluster.
+// NewTLSConfig returns a configuration that accepts only the nodes of this cluster, and of one formation.
 func (c *Credentials) NewTLSConfig() (*tls.Config, error) {
 	if c.ClusterID == "" {
 		return nil, errors.New("cluster_id is empty")
@@ -71,7 +76,20 @@ func (c *Credentials) NewTLSConfig() (*tls.Config, error) {
 	if !roots.AppendCertsFromPEM([]byte(c.CACertificate)) {
 		return nil, errors.New("ca_certificate holds no PEM certificate")
 	}
-	return &tls.Config{RootCAs: roots, ServerName: wire.FormatServerName(c.ClusterID), MinVersion: tls.VersionTLS13}, nil
+	return &tls.Config{
+		RootCAs: roots, ServerName: wire.FormatServerName(c.ClusterID), MinVersion: tls.VersionTLS13, VerifyConnection: pinFormation(c.FormationID),
+	}, nil
+}
+
+// pinFormation returns a check that accepts only the formation pinnedID, or with "" any node until the first of a formed cluster.
+func pinFormation(pinnedID string) func(tls.ConnectionState) error {
+	var mutex sync.Mutex
+	return func(state tls.ConnectionState) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		pinnedID = cmp.Or(pinnedID, wire.GetFormationID(state))
+		return wire.VerifyFormation(state, pinnedID)
+	}
 }
 
 // DialGRPC returns an authenticated gRPC connection to the node at address, for any of its services.

@@ -12,8 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -92,9 +95,13 @@ func createCredential(command *cobra.Command, flags *connectionFlags, credential
 	}
 	placeholder.Close()
 	err = flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
-		created, err := meridianv1.NewCredentialsClient(connection).CreateCredential(command.Context(), credential)
+		var node peer.Peer
+		created, err := meridianv1.NewCredentialsClient(connection).CreateCredential(command.Context(), credential, grpc.Peer(&node))
 		if err != nil {
 			return err
+		}
+		if secured, isTLS := node.AuthInfo.(grpccredentials.TLSInfo); isTLS {
+			credentials.FormationID = wire.GetFormationID(secured.State)
 		}
 		credential, credentials.Token = created.Credential, created.Token
 		return credentials.Save(path)

@@ -32,6 +32,8 @@ var (
 type Authority struct {
 	// GetTime returns the time by which credentials are issued and expire. The default is time.Now.
 	GetTime func() time.Time
+	// FormationID is that of the node's topology, or "" before the cluster has formed. The node's certificate names it. It is not stored.
+	FormationID string
 
 	certificate    *x509.Certificate
 	certificateKey *ecdsa.PrivateKey

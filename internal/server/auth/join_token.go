@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -52,6 +53,11 @@ func computeFingerprint(certificate []byte) string {
 // DialSeed returns a gRPC connection to the client port of the node at address. It sends the token
 // only to a node of the cluster that issued joinToken.
 func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
+	return DialFormation(address, joinToken, "")
+}
+
+// DialFormation is DialSeed for a node of the formation formationID. With "" it accepts any.
+func DialFormation(address, joinToken, formationID string) (*grpc.ClientConn, error) {
 	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(joinToken), JoinTokenPrefix)
 	fingerprint, token, hasToken := strings.Cut(body, ".")
 	if !hasPrefix || !hasToken {
@@ -61,7 +67,12 @@ func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
 		MinVersion: tls.VersionTLS13,
 		// The root is known only by its fingerprint, so VerifyConnection replaces the default verification.
 		InsecureSkipVerify: true,
-		VerifyConnection:   func(state tls.ConnectionState) error { return verifyPinnedChain(state.PeerCertificates, fingerprint) },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := verifyPinnedChain(state.PeerCertificates, fingerprint); err != nil || formationID == "" {
+				return err
+			}
+			return wire.VerifyFormation(state, formationID)
+		},
 	}, token)
 }
 

@@ -10,13 +10,18 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-const nodeNameFormat = "node-%d"
+const (
+	nodeNameFormat = "node-%d"
+	// A node's certificate has its client address in this query parameter of its URI.
+	clientAddressParameter = "address"
+)
 
 // NodeIdentity is a node's certificate. A node issues itself a new one at each start and never stores it.
 type NodeIdentity struct {
@@ -26,7 +31,7 @@ type NodeIdentity struct {
 }
 
 // IssueNodeIdentity creates the certificate of node. It is also valid for loopback and for hosts (names,
-// IP addresses or host:port pairs), so that curl and browsers accept it.
+// IP addresses or host:port pairs), so that curl and browsers accept it. The first of hosts is the node's client address.
 func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*NodeIdentity, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -35,12 +40,15 @@ func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*N
 	identity := &NodeIdentity{roots: x509.NewCertPool(), serverName: wire.FormatServerName(a.ClusterID())}
 	identity.roots.AddCert(a.certificate)
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: fmt.Sprintf(nodeNameFormat, node)},
+		Subject:   pkix.Name{CommonName: fmt.Sprintf(nodeNameFormat, node), SerialNumber: a.FormationID},
 		NotBefore: validFrom, NotAfter: validUntil,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{identity.serverName, identity.formatNodeName(node), "localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+	}
+	if len(hosts) > 0 {
+		template.URIs = []*url.URL{{Scheme: "meridian", Opaque: "node", RawQuery: url.Values{clientAddressParameter: hosts[:1]}.Encode()}}
 	}
 	for _, host := range hosts {
 		if hostOnly, _, err := net.SplitHostPort(host); err == nil {
@@ -90,6 +98,23 @@ func (i *NodeIdentity) NewPeerClientConfig(peer platform.NodeID) *tls.Config {
 		config.ServerName = i.formatNodeName(peer)
 	}
 	return config
+}
+
+// IdentifyPeer is GetPeerNodeID for a node of the same formation, and refuses any other.
+func (a *Authority) IdentifyPeer(state tls.ConnectionState) (platform.NodeID, error) {
+	node, err := GetPeerNodeID(state)
+	if err == nil {
+		err = wire.VerifyFormation(state, a.FormationID)
+	}
+	return node, err
+}
+
+// GetPeerClientAddress returns the client address in the verified certificate of a node, or "".
+func GetPeerClientAddress(state tls.ConnectionState) string {
+	if len(state.VerifiedChains) == 0 || len(state.VerifiedChains[0][0].URIs) == 0 {
+		return ""
+	}
+	return state.VerifiedChains[0][0].URIs[0].Query().Get(clientAddressParameter)
 }
 
 // GetPeerNodeID returns the node at the other end of a connection whose handshake is complete.
