@@ -481,6 +481,87 @@ func (x *SplitShardResponse) GetNewShard() uint32 {
 	return 0
 }
 
+type AcceptClockStepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NodeUsage.pending_clock_step_ns, within 5 s. The call fails if another step is pending.
+	StepNs        int64 `protobuf:"varint,1,opt,name=step_ns,json=stepNs,proto3" json:"step_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClockStepRequest) Reset() {
+	*x = AcceptClockStepRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClockStepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClockStepRequest) ProtoMessage() {}
+
+func (x *AcceptClockStepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClockStepRequest.ProtoReflect.Descriptor instead.
+func (*AcceptClockStepRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcceptClockStepRequest) GetStepNs() int64 {
+	if x != nil {
+		return x.StepNs
+	}
+	return 0
+}
+
+type AcceptClockStepResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClockStepResponse) Reset() {
+	*x = AcceptClockStepResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClockStepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClockStepResponse) ProtoMessage() {}
+
+func (x *AcceptClockStepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClockStepResponse.ProtoReflect.Descriptor instead.
+func (*AcceptClockStepResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
 type CreateJoinTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 1.
@@ -491,7 +572,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +584,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +597,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
@@ -535,7 +616,7 @@ type CreateJoinTokenResponse struct {
 
 func (x *CreateJoinTokenResponse) Reset() {
 	*x = CreateJoinTokenResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +628,7 @@ func (x *CreateJoinTokenResponse) String() string {
 func (*CreateJoinTokenResponse) ProtoMessage() {}
 
 func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +641,7 @@ func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateJoinTokenResponse) GetToken() string {
@@ -580,7 +661,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +673,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +686,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordBackupRequest) GetAgeMs() uint64 {
@@ -623,7 +704,7 @@ type RecordBackupResponse struct {
 
 func (x *RecordBackupResponse) Reset() {
 	*x = RecordBackupResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +716,7 @@ func (x *RecordBackupResponse) String() string {
 func (*RecordBackupResponse) ProtoMessage() {}
 
 func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +729,7 @@ func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -660,7 +741,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +753,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +766,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
@@ -703,7 +784,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +796,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +809,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type VerifyBinaryResponse struct {
@@ -739,7 +820,7 @@ type VerifyBinaryResponse struct {
 
 func (x *VerifyBinaryResponse) Reset() {
 	*x = VerifyBinaryResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +832,7 @@ func (x *VerifyBinaryResponse) String() string {
 func (*VerifyBinaryResponse) ProtoMessage() {}
 
 func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +845,7 @@ func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBinaryResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBinaryResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type JoinRequest struct {
@@ -783,7 +864,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +876,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +889,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -861,7 +942,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +954,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +967,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -925,7 +1006,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1018,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1031,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type ClusterStatus struct {
@@ -989,7 +1070,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1082,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1095,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1147,7 +1228,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1240,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1253,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1254,7 +1335,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1347,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1360,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1367,7 +1448,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1460,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1473,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1455,7 +1536,10 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"1\n" +
 	"\x12SplitShardResponse\x12\x1b\n" +
-	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"C\n" +
+	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"1\n" +
+	"\x16AcceptClockStepRequest\x12\x17\n" +
+	"\astep_ns\x18\x01 \x01(\x03R\x06stepNs\"\x19\n" +
+	"\x17AcceptClockStepResponse\"C\n" +
 	"\x16CreateJoinTokenRequest\x12)\n" +
 	"\x10lifetime_seconds\x18\x01 \x01(\rR\x0flifetimeSeconds\"/\n" +
 	"\x17CreateJoinTokenResponse\x12\x14\n" +
@@ -1537,12 +1621,13 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x8e\x04\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xec\x04\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
 	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
+	"\x0fAcceptClockStep\x12#.meridian.v1.AcceptClockStepRequest\x1a$.meridian.v1.AcceptClockStepResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
 	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse\x12\\\n" +
 	"\x0fFinalizeUpgrade\x12#.meridian.v1.FinalizeUpgradeRequest\x1a$.meridian.v1.FinalizeUpgradeResponse2\xe6\x01\n" +
@@ -1565,7 +1650,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
 	(*PeerAddresses)(nil),           // 1: meridian.v1.PeerAddresses
@@ -1576,64 +1661,68 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*ConfirmDiskResponse)(nil),     // 6: meridian.v1.ConfirmDiskResponse
 	(*SplitShardRequest)(nil),       // 7: meridian.v1.SplitShardRequest
 	(*SplitShardResponse)(nil),      // 8: meridian.v1.SplitShardResponse
-	(*CreateJoinTokenRequest)(nil),  // 9: meridian.v1.CreateJoinTokenRequest
-	(*CreateJoinTokenResponse)(nil), // 10: meridian.v1.CreateJoinTokenResponse
-	(*RecordBackupRequest)(nil),     // 11: meridian.v1.RecordBackupRequest
-	(*RecordBackupResponse)(nil),    // 12: meridian.v1.RecordBackupResponse
-	(*FinalizeUpgradeRequest)(nil),  // 13: meridian.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 14: meridian.v1.FinalizeUpgradeResponse
-	(*VerifyBinaryResponse)(nil),    // 15: meridian.v1.VerifyBinaryResponse
-	(*JoinRequest)(nil),             // 16: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 17: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 18: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 19: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 20: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 21: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 22: meridian.v1.ReplicaStatus
-	(*Topology)(nil),                // 23: meridian.v1.Topology
-	(NodeState)(0),                  // 24: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 25: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),              // 26: meridian.v1.NodeBinary
-	(*NodeUsage)(nil),               // 27: meridian.v1.NodeUsage
+	(*AcceptClockStepRequest)(nil),  // 9: meridian.v1.AcceptClockStepRequest
+	(*AcceptClockStepResponse)(nil), // 10: meridian.v1.AcceptClockStepResponse
+	(*CreateJoinTokenRequest)(nil),  // 11: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil), // 12: meridian.v1.CreateJoinTokenResponse
+	(*RecordBackupRequest)(nil),     // 13: meridian.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),    // 14: meridian.v1.RecordBackupResponse
+	(*FinalizeUpgradeRequest)(nil),  // 15: meridian.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 16: meridian.v1.FinalizeUpgradeResponse
+	(*VerifyBinaryResponse)(nil),    // 17: meridian.v1.VerifyBinaryResponse
+	(*JoinRequest)(nil),             // 18: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 19: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 20: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 21: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 22: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 23: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 24: meridian.v1.ReplicaStatus
+	(*Topology)(nil),                // 25: meridian.v1.Topology
+	(NodeState)(0),                  // 26: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 27: meridian.v1.NodeLocation
+	(*NodeBinary)(nil),              // 28: meridian.v1.NodeBinary
+	(*NodeUsage)(nil),               // 29: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	23, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
-	24, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	25, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	26, // 4: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
-	23, // 5: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	20, // 6: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	21, // 7: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	21, // 8: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	25, // 9: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	24, // 10: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	27, // 11: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	26, // 12: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
-	22, // 13: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	25, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	26, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	27, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	28, // 4: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
+	25, // 5: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	22, // 6: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	23, // 7: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	23, // 8: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	27, // 9: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	26, // 10: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	29, // 11: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	28, // 12: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
+	24, // 13: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
 	0,  // 14: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	18, // 15: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	20, // 15: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
 	3,  // 16: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
 	5,  // 17: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
 	7,  // 18: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 19: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	11, // 20: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	13, // 21: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
-	26, // 22: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
-	16, // 23: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 24: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	19, // 25: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 26: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 27: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 28: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 29: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	12, // 30: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	14, // 31: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
-	15, // 32: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
-	17, // 33: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 34: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
+	9,  // 19: meridian.v1.Admin.AcceptClockStep:input_type -> meridian.v1.AcceptClockStepRequest
+	11, // 20: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	13, // 21: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	15, // 22: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
+	28, // 23: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
+	18, // 24: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 25: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	21, // 26: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 27: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 28: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 29: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 30: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
+	12, // 31: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	14, // 32: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	16, // 33: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
+	17, // 34: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
+	19, // 35: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 36: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1651,7 +1740,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

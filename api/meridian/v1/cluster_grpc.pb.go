@@ -130,6 +130,7 @@ const (
 	Admin_SetNodeState_FullMethodName    = "/meridian.v1.Admin/SetNodeState"
 	Admin_ConfirmDisk_FullMethodName     = "/meridian.v1.Admin/ConfirmDisk"
 	Admin_SplitShard_FullMethodName      = "/meridian.v1.Admin/SplitShard"
+	Admin_AcceptClockStep_FullMethodName = "/meridian.v1.Admin/AcceptClockStep"
 	Admin_CreateJoinToken_FullMethodName = "/meridian.v1.Admin/CreateJoinToken"
 	Admin_RecordBackup_FullMethodName    = "/meridian.v1.Admin/RecordBackup"
 	Admin_FinalizeUpgrade_FullMethodName = "/meridian.v1.Admin/FinalizeUpgrade"
@@ -149,6 +150,10 @@ type AdminClient interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
+	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
+	// fails once no step is pending. A wrong declaration expires orders and tokens at the wrong time, and a step forward
+	// puts the timestamps ahead for good.
+	AcceptClockStep(ctx context.Context, in *AcceptClockStepRequest, opts ...grpc.CallOption) (*AcceptClockStepResponse, error)
 	// CreateJoinToken returns a token with which new nodes can join.
 	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
@@ -190,6 +195,16 @@ func (c *adminClient) SplitShard(ctx context.Context, in *SplitShardRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitShardResponse)
 	err := c.cc.Invoke(ctx, Admin_SplitShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) AcceptClockStep(ctx context.Context, in *AcceptClockStepRequest, opts ...grpc.CallOption) (*AcceptClockStepResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptClockStepResponse)
+	err := c.cc.Invoke(ctx, Admin_AcceptClockStep_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -240,6 +255,10 @@ type AdminServer interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
+	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
+	// fails once no step is pending. A wrong declaration expires orders and tokens at the wrong time, and a step forward
+	// puts the timestamps ahead for good.
+	AcceptClockStep(context.Context, *AcceptClockStepRequest) (*AcceptClockStepResponse, error)
 	// CreateJoinToken returns a token with which new nodes can join.
 	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
@@ -265,6 +284,9 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
+}
+func (UnimplementedAdminServer) AcceptClockStep(context.Context, *AcceptClockStepRequest) (*AcceptClockStepResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptClockStep not implemented")
 }
 func (UnimplementedAdminServer) CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateJoinToken not implemented")
@@ -350,6 +372,24 @@ func _Admin_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AcceptClockStep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptClockStepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptClockStep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptClockStep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptClockStep(ctx, req.(*AcceptClockStepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateJoinToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateJoinTokenRequest)
 	if err := dec(in); err != nil {
@@ -422,6 +462,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShard",
 			Handler:    _Admin_SplitShard_Handler,
+		},
+		{
+			MethodName: "AcceptClockStep",
+			Handler:    _Admin_AcceptClockStep_Handler,
 		},
 		{
 			MethodName: "CreateJoinToken",

@@ -252,10 +252,14 @@ type NodeUsage struct {
 	PacketsTotal uint64 `protobuf:"varint,24,opt,name=packets_total,json=packetsTotal,proto3" json:"packets_total,omitempty"`
 	// The shards whose replica on this node has applied the seal.
 	SealedShards []uint32 `protobuf:"varint,25,rep,packed,name=sealed_shards,json=sealedShards,proto3" json:"sealed_shards,omitempty"`
-	// The node's system clock minus the cluster's time. It is 0 while cluster_time_unknown is set.
+	// The node's system clock minus the cluster's last confirmed time. It is 0 while the node has none.
 	ClockOffsetNs int64 `protobuf:"varint,30,opt,name=clock_offset_ns,json=clockOffsetNs,proto3" json:"clock_offset_ns,omitempty"`
 	// The node has not learned the cluster's time since it started, so the shards that it leads commit nothing.
 	ClusterTimeUnknown bool `protobuf:"varint,31,opt,name=cluster_time_unknown,json=clusterTimeUnknown,proto3" json:"cluster_time_unknown,omitempty"`
+	// The width of the interval in which the node knows the cluster's time to be. It is 0 while that time is exact or unknown.
+	TimeUncertaintyNs int64 `protobuf:"varint,34,opt,name=time_uncertainty_ns,json=timeUncertaintyNs,proto3" json:"time_uncertainty_ns,omitempty"`
+	// The median of the system clocks minus the cluster's last confirmed time, if that step needs AcceptClockStep.
+	PendingClockStepNs int64 `protobuf:"varint,35,opt,name=pending_clock_step_ns,json=pendingClockStepNs,proto3" json:"pending_clock_step_ns,omitempty"`
 	// The error of the node's latest attempt to write to the archive, or empty if that succeeded.
 	ArchiveError string `protobuf:"bytes,32,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	// The processes that the node has refused in the last 10 minutes, because another process has their node ID.
@@ -453,6 +457,20 @@ func (x *NodeUsage) GetClusterTimeUnknown() bool {
 		return x.ClusterTimeUnknown
 	}
 	return false
+}
+
+func (x *NodeUsage) GetTimeUncertaintyNs() int64 {
+	if x != nil {
+		return x.TimeUncertaintyNs
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetPendingClockStepNs() int64 {
+	if x != nil {
+		return x.PendingClockStepNs
+	}
+	return 0
 }
 
 func (x *NodeUsage) GetArchiveError() string {
@@ -2113,7 +2131,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x9c\b\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xff\b\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2141,7 +2159,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rpackets_total\x18\x18 \x01(\x04R\fpacketsTotal\x12#\n" +
 	"\rsealed_shards\x18\x19 \x03(\rR\fsealedShards\x12&\n" +
 	"\x0fclock_offset_ns\x18\x1e \x01(\x03R\rclockOffsetNs\x120\n" +
-	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12#\n" +
+	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12.\n" +
+	"\x13time_uncertainty_ns\x18\" \x01(\x03R\x11timeUncertaintyNs\x121\n" +
+	"\x15pending_clock_step_ns\x18# \x01(\x03R\x12pendingClockStepNs\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +

@@ -85,6 +85,8 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.PacketsTotal = m.PacketsTotal
 	r.ClockOffsetNs = m.ClockOffsetNs
 	r.ClusterTimeUnknown = m.ClusterTimeUnknown
+	r.TimeUncertaintyNs = m.TimeUncertaintyNs
+	r.PendingClockStepNs = m.PendingClockStepNs
 	r.ArchiveError = m.ArchiveError
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -764,6 +766,12 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.ArchiveError != that.ArchiveError {
+		return false
+	}
+	if this.TimeUncertaintyNs != that.TimeUncertaintyNs {
+		return false
+	}
+	if this.PendingClockStepNs != that.PendingClockStepNs {
 		return false
 	}
 	if len(this.DuplicateProcesses) != len(that.DuplicateProcesses) {
@@ -1849,6 +1857,20 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.PendingClockStepNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingClockStepNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TimeUncertaintyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUncertaintyNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ArchiveError) > 0 {
 		i -= len(m.ArchiveError)
@@ -3708,6 +3730,12 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TimeUncertaintyNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUncertaintyNs))
+	}
+	if m.PendingClockStepNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingClockStepNs))
+	}
 	if len(m.DuplicateProcesses) > 0 {
 		for _, e := range m.DuplicateProcesses {
 			l = e.SizeVT()
@@ -5269,6 +5297,44 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUncertaintyNs", wireType)
+			}
+			m.TimeUncertaintyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUncertaintyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingClockStepNs", wireType)
+			}
+			m.PendingClockStepNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingClockStepNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateProcesses", wireType)
