@@ -19,7 +19,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	var config node.Config
+	config := node.Config{Release: getRelease()}
 	var joinToken, memoryLimit, scrubRate, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "node",

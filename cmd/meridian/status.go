@@ -69,6 +69,14 @@ func fetchStatusWithRetries(command *cobra.Command, flags *connectionFlags) (sta
 	return status, err
 }
 
+// formatBinary returns the newest cluster version that binary supports, and its release.
+func formatBinary(binary *meridianv1.NodeBinary) string {
+	if binary == nil {
+		return "-"
+	}
+	return strings.TrimSpace(fmt.Sprintf("%d %s", binary.LatestVersion, binary.Release))
+}
+
 func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	summary := fmt.Sprintf("available; every shard tolerates %d more failure(s)", status.FailuresTolerated)
 	if !status.Available {
@@ -82,8 +90,11 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		summary = "SEALED and commits no more actions. For reads it is " + summary
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Cluster %s is %s.\n\n", status.ClusterId, summary)
-	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC")
+	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterId, summary)
+	if status.ActiveVersion != 0 {
+		fmt.Fprintf(table, "It is at cluster version %d.\n", status.ActiveVersion)
+	}
+	fmt.Fprintln(table, "\nNODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tBINARY")
 	for _, node := range status.Nodes {
 		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-"
 		if node.Live {
@@ -92,8 +103,8 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		} else {
 			state += ", DOWN"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
-			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", node.Id, state, node.Location.GetClientAddress(),
+			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage, formatBinary(node.Binary))
 	}
 	fmt.Fprintln(table, "\nSHARD\tSLOTS\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
 	for _, shard := range status.Shards {

@@ -3,14 +3,19 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 
-	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
-// formatVersion describes the build. Go derives the module's version from the Git tag or commit, if the build had one.
-func formatVersion() string {
+// getRelease returns the module's version, which Go derives from the Git tag or commit, if the build had one.
+func getRelease() string {
 	info, _ := debug.ReadBuildInfo()
-	info = cmp.Or(info, &debug.BuildInfo{})
-	return fmt.Sprintf("%s (%s, log entry version %d)", cmp.Or(info.Main.Version, "(devel)"), info.GoVersion, shard.EntryVersion)
+	return cmp.Or(cmp.Or(info, &debug.BuildInfo{}).Main.Version, "(devel)")
+}
+
+// formatVersion describes the build.
+func formatVersion() string {
+	return fmt.Sprintf("%s (%s, log entry version %d, cluster version %d)", getRelease(), runtime.Version(), clusterversion.Latest.Formats().Entry, clusterversion.Latest)
 }

@@ -78,6 +78,7 @@ type Host struct {
 	logReaders map[uint64]logReader
 	// firstSegment is the oldest segment of the log that has not been released.
 	firstSegment uint64
+	dataVersion  dataVersion
 
 	now, lastTickTime time.Duration
 	tickCount         uint64

@@ -83,6 +83,7 @@ func (h *Host) tick() {
 		return
 	}
 	h.processGroups()
+	h.storeRequiredVersion()
 	h.pollDiskSpace()
 	h.freeRemovedSpace()
 	for _, g := range h.groups {

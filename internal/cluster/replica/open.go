@@ -174,8 +174,10 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 			}
 		}
 	}
-	groups := h.groups
+	groups, version := h.groups, max(state.version, h.runtime.ClusterVersion().Required())
+	h.dataVersion.written = version
 	h.writes.addRecords(func([]wal.Location) {
+		h.dataVersion.durable = version
 		for _, g := range groups {
 			g.open()
 		}
@@ -184,7 +186,7 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 
 // encodeHostState returns the records that restate everything in the log but the entries.
 func (h *Host) encodeHostState() []wal.Record {
-	records := []wal.Record{encodeStart(h.start), encodeDataVersion(dataVersion)}
+	records := []wal.Record{encodeStart(h.start), encodeDataVersion(h.dataVersion.written.Formats().Data)}
 	for _, id := range getSortedKeys(h.removedGroups) {
 		records = append(records, encodeRemoval(id, h.removedGroups[id]))
 	}

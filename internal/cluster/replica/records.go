@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
@@ -32,15 +33,11 @@ const (
 	recordFormerReplicas recordKind = 7
 	// recordCheckpointDescriptor is a recordDescriptor with checkpointMetadata in the place of genesis.
 	recordCheckpointDescriptor recordKind = 8
-	// recordDataVersion holds dataVersion. Its group ID is 0.
+	// recordDataVersion holds clusterversion.Formats.Data. Its group ID is 0.
 	recordDataVersion recordKind = 9
 	// recordLogBase holds the ID of the entry before the group's retained ones, which is committed.
 	recordLogBase recordKind = 10
 )
-
-// dataVersion covers the formats of the machines' files, which an older version may take for damage. A process stores it before
-// it opens a machine. Unlike a file, a record needs no free disk space.
-const dataVersion = 2
 
 // startRecord is the first record that a process writes.
 type startRecord struct {
@@ -178,6 +175,7 @@ func readEntryData(log *wal.Log, locations []wal.Location) ([][]byte, error) {
 // come before its restated descriptor.
 type replayState struct {
 	start    startRecord
+	version  clusterversion.Version
 	replicas map[GroupID]*storedReplica
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups  map[GroupID]bool
@@ -228,9 +226,11 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	case recordFormerReplicas:
 		s.formerReplicas[group] = readIDs(&reader)
 	case recordDataVersion:
-		if version := reader.Uint(); version > dataVersion {
-			return fmt.Errorf("unsupported data version %d, expected at most %d", version, dataVersion)
+		version, err := parseDataVersion(reader.Uint())
+		if err != nil {
+			return err
 		}
+		s.version = max(s.version, version)
 	case recordLogBase:
 		s.logBases[group] = readEntryID(&reader)
 	default:

@@ -12,10 +12,10 @@ import (
 // Corruption would set the log aside, so an unknown value must be another error, which stops the node.
 func TestUnknownStoredEnumIsAnErrorButNotCorruption(t *testing.T) {
 	for expected, record := range map[string]wal.Record{
-		"record kind 99": {Header: beginRecord(99, 1)},
-		"data version 3": encodeDataVersion(dataVersion + 1),
-		"origin 3":       encodeDescriptor(1, descriptor{replica: InitialID(1), origin: 3}),
-		"type 9":         encodeEntry(1, newEntry(entryID{2, 5}, 9, nil)),
+		"record kind 99":  {Header: beginRecord(99, 1)},
+		"data version 99": encodeDataVersion(99),
+		"origin 3":        encodeDescriptor(1, descriptor{replica: InitialID(1), origin: 3}),
+		"type 9":          encodeEntry(1, newEntry(entryID{2, 5}, 9, nil)),
 	} {
 		err := newReplayState().applyRecord(record.Header, wal.Location{})
 		if err == nil || errors.Is(err, platform.ErrCorrupt) || !strings.Contains(err.Error(), expected) {

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
 // State is the condition of a local replica.
@@ -48,6 +50,8 @@ type Status struct {
 	FileStallTime time.Duration
 	// ElectionTimeout is the node's present election timeout.
 	ElectionTimeout time.Duration
+	// StoredVersion is the cluster version that the log durably requires of a binary, or 0 before its first sync.
+	StoredVersion clusterversion.Version
 	// LogBytes is the size of the write-ahead log.
 	LogBytes int64
 	// The counters start at 0 when the host opens. ElectionCount counts the elections that local
@@ -111,6 +115,7 @@ type MemberStatus struct {
 func (h *Host) publishStatus() {
 	status, stats := h.counters, h.log.Stats()
 	status.DiskFull, status.LogBytes = h.disk.isFull, h.getLogBytes()
+	status.StoredVersion = h.dataVersion.durable
 	status.LacksSpace = h.refused.isCurrent(h)
 	status.SyncLatency = max(h.writes.averageLatency, h.writes.getOldestAge(h.now))
 	status.FileStallTime = h.fileQueue.getStallTime()

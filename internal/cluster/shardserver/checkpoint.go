@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
@@ -15,10 +16,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
-// The oldest and the newest format version of the row at manifestKey.
+// Format versions of the row at manifestKey. clusterversion.Formats.Checkpoint has the one to write.
 const (
 	minManifestFormatVersion = 2
-	manifestFormatVersion    = 3
+	// entryManifestVersion is the first with entryVersion.
+	entryManifestVersion = 4
 )
 
 var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
@@ -31,14 +33,21 @@ type manifest struct {
 	appliedIndex uint64
 	historyState []byte
 	lifecycle    lifecycle
-	// version is the format of a manifest that was read.
+	// entryVersion is the highest version of an entry in the state, or 0.
+	entryVersion byte
+	// version is the format of the manifest. One before that of clusterversion.Oldest is written as that.
 	version uint64
 }
 
 func (m *manifest) encode() []byte {
-	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
+	version := max(m.version, clusterversion.Oldest.Formats().Checkpoint)
+	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, version), m.appliedIndex), m.host.Index)
 	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
-	return m.lifecycle.appendTo(encoded)
+	return convertSyntheticManifest(append(m.lifecycle.appendTo(encoded), m.entryVersion))
+}
+
+func convertSyntheticManifest(encoded []byte) []byte {
+	return convertSynthetic(encoded, clusterversion.HasSynthetic && len(encoded) > 0 && uint64(encoded[0]) == clusterversion.Latest.Formats().Checkpoint)
 }
 
 // readManifest returns the stored manifest, or an empty one for a new replica.
@@ -47,13 +56,16 @@ func readManifest(stored rows.Reader) (manifest, error) {
 	if !found {
 		return manifest{}, nil
 	}
-	reader := codec.NewReader(encoded)
+	reader := codec.NewReader(convertSyntheticManifest(encoded))
 	version := reader.Uint()
-	if version < minManifestFormatVersion || version > manifestFormatVersion {
-		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, %d to %d", version, minManifestFormatVersion, manifestFormatVersion)
+	if latest := clusterversion.Latest.Formats().Checkpoint; version < minManifestFormatVersion || version > latest {
+		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, %d to %d", version, minManifestFormatVersion, latest)
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
 	m.version, m.lifecycle = version, readLifecycle(&reader, version)
+	if version >= entryManifestVersion {
+		m.entryVersion = reader.Byte()
+	}
 	if err := reader.Err(); err != nil {
 		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
 	}
@@ -141,6 +153,7 @@ func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)
 // cutCheckpoint fixes the content of a checkpoint, which the caller passes to writeCheckpointRows.
 func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) *activeCheckpoint {
 	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
+	active.manifest.version, active.manifest.entryVersion = s.version.getWritten().Formats().Checkpoint, byte(s.version.entryVersion.Load())
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
 	}

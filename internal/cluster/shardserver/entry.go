@@ -3,7 +3,9 @@ package shardserver
 import (
 	"errors"
 	"fmt"
+	"math"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -13,7 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
-// A log entry is shard.EntryVersion, the proposer's period of leadership, its wall time, and inputs.
+// A log entry is its clusterversion.Formats.Entry, the proposer's period of leadership, its wall time, and inputs.
 // An input is its inputType followed by a byte string or a number.
 const (
 	entryHeaderBytes = 17
@@ -68,8 +70,8 @@ var inputPayloads = [256]payloadEncoding{
 	inputPing:         payloadNumber,
 }
 
-func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
-	return codec.AppendFixed64(codec.AppendFixed64(append(entry, shard.EntryVersion), uint64(leadership)), uint64(wallTime))
+func appendEntryHeader(entry []byte, version byte, leadership replica.Leadership, wallTime int64) []byte {
+	return codec.AppendFixed64(codec.AppendFixed64(append(entry, version), uint64(leadership)), uint64(wallTime))
 }
 
 func appendInput(entry []byte, kind inputType, data []byte) []byte {
@@ -93,10 +95,10 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.appliedIndex = index
 	cpucache.PrefetchSlice(data[:min(len(data), maxPrefetchEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
-	reader := codec.NewReader(data)
+	reader := codec.NewReader(convertSyntheticEntry(data))
 	version := reader.Byte()
-	if version < command.EntryVersion2 || version > shard.EntryVersion {
-		s.fail(fmt.Errorf("entry %d has format version %d, expected %d to %d", index, version, command.EntryVersion2, shard.EntryVersion))
+	if err := s.version.observeEntry(version); err != nil {
+		s.fail(fmt.Errorf("entry %d %w", index, err))
 		return
 	}
 	var calls, reads []routing.Call
@@ -157,12 +159,16 @@ func (s *Server) announceInputs(reader codec.Reader) {
 
 // InspectEntry passes the commands and the channel packets of a shard's log entry to the simulator.
 func InspectEntry(entry []byte, visitCommand, visitPacket func([]byte)) {
-	visitInputs(codec.NewReader(entry[entryHeaderBytes:]), visitCommand, visitPacket)
+	visitInputs(codec.NewReader(convertSyntheticEntry(entry)[entryHeaderBytes:]), visitCommand, visitPacket)
 }
 
-// PeekWallTime returns the wall time of a shard's log entry.
+// PeekWallTime returns the wall time of a shard's log entry. For one of a later release it returns the earliest time, so that
+// a replay fails on that entry instead of ending before it.
 func PeekWallTime(entry []byte) int64 {
-	reader := codec.NewReader(entry[1:])
+	if entry[0] > clusterversion.Latest.Formats().Entry {
+		return math.MinInt64
+	}
+	reader := codec.NewReader(convertSyntheticEntry(entry)[1:])
 	reader.Fixed64()
 	return int64(reader.Fixed64())
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -92,7 +93,7 @@ func TestUnsupportedFormatVersionsAreRefused(t *testing.T) {
 		server.Apply(1, append([]byte{version}, make([]byte, entryHeaderBytes-1)...))
 		recorder.requireError(t, fmt.Sprintf("entry 1 has format version %d", version))
 	}
-	for _, version := range []byte{1, manifestFormatVersion + 1} {
+	for _, version := range []byte{1, byte(clusterversion.Latest.Formats().Checkpoint) + 1} {
 		stored, encoded := rows.NewMemory(), new(manifest).encode()
 		encoded[0] = version
 		stored.Set(manifestKey, encoded)

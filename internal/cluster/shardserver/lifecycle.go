@@ -172,6 +172,7 @@ func resetManifest(fs vfs.FS, storeDirectory string, origin RestoreOrigin) error
 			origin.IdleTimestamp = 0
 		}
 		restored, batch := manifest{historyState: previous.historyState, lifecycle: previous.lifecycle}, store.NewBatch()
+		restored.version, restored.entryVersion = previous.version, previous.entryVersion
 		restored.lifecycle.isSealed, restored.lifecycle.isRestored, restored.lifecycle.origin = false, true, origin
 		batch.Set(manifestKey, restored.encode())
 		err = rows.Commit(batch)

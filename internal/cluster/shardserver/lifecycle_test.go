@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -43,7 +44,7 @@ func (c *testCluster) applyRestoredEntry(id command.ShardID, version byte, origi
 	c.environment.RunFor(10 * commitDelay)
 	group.hasMajority = false
 	c.environment.RunFor(10 * commitDelay)
-	entry := appendEntryHeader(nil, 0, c.runtime.WallTime()+int64(time.Hour))
+	entry := appendEntryHeader(nil, shard.EntryVersion, 0, c.runtime.WallTime()+int64(time.Hour))
 	entry[0], clockBefore = version, group.server.shard.Clock()
 	group.server.lifecycle.isRestored, group.server.lifecycle.origin = true, origin
 	group.server.Apply(group.index+1, entry)

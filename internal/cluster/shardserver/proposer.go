@@ -308,13 +308,14 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 		entry, p.spareBuffers = p.spareBuffers[last], p.spareBuffers[:last]
 	}
 	entry = slices.Grow(entry, entryHeaderBytes+len(p.control)+size+inputOverheadBytes*(packetCount+len(calls)))
-	entry = append(appendEntryHeader(entry, p.leadership, p.server.options.Runtime.WallTime()), p.control...)
+	entry = append(appendEntryHeader(entry, p.server.version.getWritten().Formats().Entry, p.leadership, p.server.options.Runtime.WallTime()), p.control...)
 	for _, packet := range p.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
 	}
 	for index := range calls {
 		entry = appendInput(entry, inputCommand, calls[index].Payload)
 	}
+	entry = convertSyntheticEntry(entry)
 	p.control, p.packets = p.control[:0], slices.Delete(p.packets, 0, packetCount)
 	// The commit of the entry confirms the leadership for the reads that arrived before it.
 	p.entries = append(p.entries, proposedEntry{entry, len(calls), len(p.reads)})

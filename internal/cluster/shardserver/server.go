@@ -125,6 +125,7 @@ type Server struct {
 	isSplitting bool
 	deferred    []func()
 	lifecycle   lifecycle
+	version     shardVersion
 	// backup is the backup in progress, or nil.
 	backup *Backup
 	// runContext ends when the replica fails or is closed.
@@ -148,7 +149,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		memoryLimitBytes: options.MemoryLimitBytes(), memoryClaim: memoryClaim{pool: options.MemoryPool},
 	}
 	s.runContext, s.cancelRun = context.WithCancel(context.Background())
-	s.proposer = newProposer(s)
+	s.proposer, s.version.gate = newProposer(s), options.Runtime.ClusterVersion()
 	s.reads.parked = map[uint64]*parkedReads{}
 	var openFailure atomic.Pointer[error]
 	var opened atomic.Bool
@@ -177,6 +178,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		return nil, replica.Checkpoint{}, err
 	}
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
+	s.version.entryVersion.Store(uint32(s.checkpoints.durable.entryVersion))
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true

@@ -52,6 +52,8 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 			p.LastBackupTime, p.changed = body.RecordBackup, true
 		}
 		return 0, nil
+	case *meridianv1.TopologyRequest_FinalizeUpgrade:
+		return 0, p.requireVersion(body.FinalizeUpgrade)
 	case *meridianv1.TopologyRequest_SplitShard:
 		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
 	default:

@@ -33,6 +33,8 @@ type Agent struct {
 	// The remaining fields belong to queue.
 	host Host
 	tick int64
+	// isStopping is set by HandOverLeaderships.
+	isStopping bool
 	// controller is not nil while this node leads the topology group.
 	controller *controller
 	reconciler reconciler
@@ -80,7 +82,7 @@ func NewAgent(options Options) *Agent {
 // Start begins to report and to manage the replicas of host.
 func (a *Agent) Start(host Host) {
 	a.queue.Post(func() {
-		if !a.verifyEnums(a.State().Topology) {
+		if !a.acceptRecords(a.State().Topology) {
 			return
 		}
 		a.host = host
@@ -142,7 +144,7 @@ func (a *Agent) adoptState(next State) {
 		return
 	}
 	changes := next.GetChanges(a.GetBaseVersion())
-	if !a.verifyEnums(changes) {
+	if !a.acceptRecords(changes) {
 		return
 	}
 	a.state.Store(next.Topology)

@@ -21,9 +21,13 @@ func findUnknownEnum(records *meridianv1.Topology) error {
 	return nil
 }
 
-// verifyEnums stops the node and returns false if records has an unknown enum value.
-func (a *Agent) verifyEnums(records *meridianv1.Topology) bool {
-	err := findUnknownEnum(records)
+// acceptRecords stops the node and returns false if records has an unknown enum value, or requires a later cluster version.
+// Otherwise it passes their versions to the node's Gate.
+func (a *Agent) acceptRecords(records *meridianv1.Topology) bool {
+	err := State{records}.ApplyVersions(a.options.Runtime.ClusterVersion())
+	if err == nil {
+		err = findUnknownEnum(records)
+	}
 	if err != nil {
 		a.options.Runtime.Fatal(err)
 	}

@@ -58,7 +58,7 @@ func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
 	}
 	hasReturned := node.report != nil && (!node.isLive || node.report.Incarnation != report.Incarnation)
 	// A node that this controller has not heard from has also returned, unless it is new.
-	if hasReturned || node.report == nil && o.hasWarmedUp() && hasShardReplica(report) {
+	if hasReturned || report.Stopping || node.report == nil && o.hasWarmedUp() && hasShardReplica(report) {
 		o.unsettleNode(node)
 	}
 	node.report, node.reportTick, node.isLive = report, o.tick, true

@@ -31,7 +31,9 @@ type Options struct {
 	NodeID platform.NodeID
 	// Location is this node's present location. Its addresses may differ from the topology's.
 	Location *meridianv1.NodeLocation
-	Runtime  platform.Runtime
+	// Release is the version of the build, for the status.
+	Release string
+	Runtime platform.Runtime
 	// Network must not have started: NewAgent sets the handler of ServiceTopology.
 	Network platform.Network
 	FS      vfs.FS
@@ -79,6 +81,10 @@ func (t *Tuning) applyDefaults() {
 	t.TickInterval = cmp.Or(t.TickInterval, 100*time.Millisecond)
 	t.DeadNodeTimeout = cmp.Or(t.DeadNodeTimeout, DefaultDeadNodeTimeout)
 	t.SettleTime = cmp.Or(t.SettleTime, 10*time.Second)
+}
+
+func (t *Tuning) convertTicks(tickCount int) time.Duration {
+	return time.Duration(tickCount) * t.TickInterval
 }
 
 func (t *Tuning) countTicks(duration time.Duration) int64 { return int64(duration / t.TickInterval) }

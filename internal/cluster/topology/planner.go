@@ -25,6 +25,7 @@ type planner struct {
 // plan records what the nodes report, and then decides where replicas and leaders should be.
 func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
+	p.planUpgrade()
 	p.finishSplit()
 	for _, group := range p.Groups {
 		p.recordMembers(group)

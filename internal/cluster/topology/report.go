@@ -22,6 +22,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
 	}}
+	report.Binary, report.StoredVersion, report.Stopping = DescribeBinary(a.options.Release), uint32(status.StoredVersion), a.isStopping
 	// A node that only receives replicas may write nothing to its log. A shorter stall may be the deletion of a large replica.
 	if status.FileStallTime >= hungDiskTimeout {
 		report.Usage.SyncLatencyUs = uint64(max(status.SyncLatency, status.FileStallTime).Microseconds())

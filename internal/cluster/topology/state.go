@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -36,7 +37,9 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 		return State{}, err
 	}
 	slotMap := BuildInitialSlotMap(settings)
-	draft := newDraft(State{&meridianv1.Topology{Settings: settings, SlotMapVersion: slotMap.Version}})
+	draft := newDraft(State{&meridianv1.Topology{
+		Settings: settings, SlotMapVersion: slotMap.Version, ActiveVersion: uint32(clusterversion.Latest), RequiredVersion: uint32(clusterversion.Latest),
+	}})
 	for _, shardRange := range slotMap.Ranges {
 		draft.putGroup(&meridianv1.GroupRecord{
 			Id: uint32(shardRange.Shard), FirstSlot: uint32(shardRange.Slots.First), LastSlot: uint32(shardRange.Slots.Last),
@@ -134,6 +137,7 @@ func (s State) sharesRack(node uint32, others []uint32) bool {
 func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 	changes := &meridianv1.Topology{
 		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime, DeletedExpireTime: s.DeletedExpireTime,
+		ActiveVersion: s.ActiveVersion, RequiredVersion: s.RequiredVersion,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
 	}
 	if baseVersion == 0 {
@@ -151,6 +155,7 @@ func (s State) merge(changes *meridianv1.Topology) State {
 	return State{&meridianv1.Topology{
 		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion,
 		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
+		ActiveVersion: max(s.ActiveVersion, changes.ActiveVersion), RequiredVersion: max(s.RequiredVersion, changes.RequiredVersion),
 		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
 		Groups:      putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
 		Credentials: deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),

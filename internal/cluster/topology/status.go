@@ -21,17 +21,28 @@ const (
 // CollectStatus polls every node and calls done, on the Agent's queue, with the cluster's status. It does
 // not use the topology group, because an operator needs the status most when that has no majority.
 func (a *Agent) CollectStatus(done func(*meridianv1.ClusterStatus)) {
-	nodes := slices.DeleteFunc(slices.Clone(a.State().Nodes), func(node *meridianv1.NodeRecord) bool {
-		return node.State == meridianv1.NodeState_NODE_STATE_REMOVED
-	})
+	var nodes []uint32
+	for _, node := range a.State().Nodes {
+		if node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			nodes = append(nodes, node.Id)
+		}
+	}
+	a.pollNodes(nodes, func(reports map[uint32]*meridianv1.NodeReport) { done(buildStatus(a.State(), reports)) })
+}
+
+// pollNodes calls done, on the Agent's queue, with the reports of nodes, which may repeat. One that does not answer has a nil report.
+func (a *Agent) pollNodes(nodes []uint32, done func(map[uint32]*meridianv1.NodeReport)) {
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	timeout := pollTimeout + time.Duration(len(nodes))*pollTimeoutPerNode
 	reports := map[uint32]*meridianv1.NodeReport{}
+	if len(nodes) == 0 {
+		a.queue.Post(func() { done(reports) })
+	}
 	for _, node := range nodes {
 		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Poll{Poll: true}}
-		a.SendRequest(platform.NodeID(node.Id), request, timeout, func(response *meridianv1.TopologyResponse, _ error) {
-			// A node that does not answer has a nil report.
-			if reports[node.Id] = response.GetReport(); len(reports) == len(nodes) {
-				done(buildStatus(a.State(), reports))
+		a.SendRequest(platform.NodeID(node), request, timeout, func(response *meridianv1.TopologyResponse, _ error) {
+			if reports[node] = response.GetReport(); len(reports) == len(nodes) {
+				done(reports)
 			}
 		})
 	}
@@ -49,6 +60,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
 		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
 		AncestorClusterIds: state.Settings.GetRestore().GetAncestorClusterIds(),
+		ActiveVersion:      uint32(state.Active()), RequiredVersion: uint32(state.Required()),
 	}
 	getReport := func(node uint32) *meridianv1.NodeReport { return reports[node] }
 	if parent := state.findExecutedSplit(getReport); parent != nil {
@@ -75,6 +87,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		status.Settled = status.Settled && reports[node.Id].GetTopologyVersion() <= state.Version
 	}
 	b.addWarnings()
+	b.addUpgradeWarnings()
 	return status
 }
 
@@ -87,6 +100,7 @@ func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1
 		}
 	}
 	status := &meridianv1.NodeStatus{Id: node.Id, Location: location, State: node.State, Live: report != nil, Usage: report.GetUsage()}
+	status.Binary = cmp.Or(report.GetBinary(), node.Binary)
 	for _, shard := range b.status.Shards {
 		if slices.ContainsFunc(shard.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node.Id }) {
 			status.ReplicaCount++

@@ -52,7 +52,10 @@ func (t *Transport) detectConflict(id platform.NodeID, history []uint64, address
 	}
 	defer peer.isProbing.Store(false)
 	hasCurrentLineage := func(secured *tls.Conn) bool {
-		if _, err := secured.Write(t.encodeHistory()); err != nil {
+		if _, err := secured.Write(t.encodeIntroduction(t.options.getGate().Active())); err != nil {
+			return false
+		}
+		if _, err := readGreeting(secured); err != nil {
 			return false
 		}
 		answered, _, err := readHistory(bufio.NewReader(secured))

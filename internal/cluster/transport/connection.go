@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
 var (
@@ -54,6 +55,8 @@ type connection struct {
 	peerLineage uint64
 	// sentLineageVersion is the Lineages.GetVersion whose supersessions the peer has been sent. It belongs to the writer.
 	sentLineageVersion uint64
+	// version is the cluster version whose protocol the connection has.
+	version clusterversion.Version
 	// isDialled is set if this node has dialled the connection.
 	isDialled bool
 
@@ -249,7 +252,7 @@ func (c *connection) tick(idleTickCount int) {
 		c.close(errSilent)
 	case inactiveTickCount > idleTickCount+deadTickCount:
 		c.close(errIdle)
-	case inactiveTickCount > idleTickCount:
+	case inactiveTickCount > idleTickCount || c.isOutdated():
 		c.finishWriting()
 	}
 }

@@ -61,6 +61,7 @@ func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
 	connection := newConnection(socket)
 	preamble, err := ReadPreamble(connection.buffered)
 	if err != nil {
+		t.logVersionError(fmt.Errorf("connection from %s: %w", socket.RemoteAddr(), err))
 		return nil, err
 	}
 	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))

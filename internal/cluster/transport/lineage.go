@@ -10,11 +10,12 @@ import (
 	"io"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. Unless
+// After its greeting, each side sends its lineage history: a count byte, then 8 bytes for each lineage. Unless
 // the count is 0, a length of 4 bytes and its supersessions follow. It then answers the other's history with controlAccept,
 // controlConflict or controlSuperseded. The acceptor sends both in one write, so the dialer waits for no further round trip.
 
@@ -41,12 +42,13 @@ type Lineages interface {
 	ReportDuplicate(node platform.NodeID, address string)
 }
 
-func (t *Transport) encodeHistory() []byte {
+// encodeIntroduction returns the greeting for a connection of version, and the lineage history.
+func (t *Transport) encodeIntroduction(version clusterversion.Version) []byte {
 	var history []uint64
 	if t.options.Lineages != nil {
 		history = t.options.Lineages.GetHistory(t.options.NodeID)
 	}
-	encoded := []byte{byte(len(history))}
+	encoded := append(t.options.makeGreeting(version).encode(), byte(len(history)))
 	for _, lineage := range history {
 		encoded = binary.LittleEndian.AppendUint64(encoded, lineage)
 	}
@@ -56,7 +58,7 @@ func (t *Transport) encodeHistory() []byte {
 	return t.appendSupersessions(encoded, 0)
 }
 
-// readHistory reads what encodeHistory wrote.
+// readHistory reads what encodeIntroduction wrote after the greeting.
 func readHistory(source *bufio.Reader) (history []uint64, supersessions []byte, err error) {
 	count, err := source.ReadByte()
 	if err != nil || count == 0 {
@@ -70,9 +72,12 @@ func readHistory(source *bufio.Reader) (history []uint64, supersessions []byte, 
 	return history, supersessions, err
 }
 
-// admitPeer reads the history of node id, whose process is at address. It returns the control frame that answers
+// admitPeer reads the introduction of node id, whose process is at address. It returns the control frame that answers
 // it, and errDuplicate if that is a refusal. It closes the connections of the lineages that the peer supersedes.
 func (t *Transport) admitPeer(connection *connection, id platform.NodeID, address string) (answer []byte, err error) {
+	if err := t.admitVersions(connection, address); err != nil {
+		return nil, err
+	}
 	history, supersessions, err := readHistory(connection.reader.source)
 	if err != nil {
 		return nil, err
@@ -138,11 +143,17 @@ func (t *Transport) readAnswer(connection *connection, id platform.NodeID) error
 // exchangeAsAcceptor returns nil if this node and node id, which dialled from address, accept each other's lineage.
 func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeID, address string) error {
 	answer, err := t.admitPeer(connection, id, address)
+	if errors.Is(err, errVersion) {
+		// A dialer that is too old learns that from the greeting. Unread input would reset the connection before that arrives.
+		if _, writeError := connection.secured.Write(t.options.makeGreeting(t.options.getGate().Active()).encode()); writeError == nil {
+			_, _ = io.Copy(io.Discard, connection.reader.source)
+		}
+	}
 	if answer == nil {
 		return err
 	}
 	connection.sentLineageVersion = t.getLineageVersion()
-	if _, writeError := connection.secured.Write(append(t.encodeHistory(), answer...)); err != nil || writeError != nil {
+	if _, writeError := connection.secured.Write(append(t.encodeIntroduction(connection.version), answer...)); err != nil || writeError != nil {
 		return errors.Join(err, writeError)
 	}
 	return t.readAnswer(connection, id)
@@ -151,7 +162,7 @@ func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeI
 // exchangeAsDialer is the other side of exchangeAsAcceptor.
 func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID, address string) error {
 	connection.sentLineageVersion = t.getLineageVersion()
-	if _, err := connection.secured.Write(t.encodeHistory()); err != nil {
+	if _, err := connection.secured.Write(t.encodeIntroduction(t.options.getGate().Active())); err != nil {
 		return err
 	}
 	answer, err := t.admitPeer(connection, id, address)
@@ -168,7 +179,7 @@ func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID,
 // this one as a duplicate. It must be called before this process listens.
 func IsNodeRunning(ctx context.Context, options Options, address string) bool {
 	return probeNode(ctx, options, options.NodeID, address, func(secured *tls.Conn) bool {
-		if _, err := secured.Write([]byte{0}); err == nil {
+		if _, err := secured.Write(append(options.makeGreeting(options.getGate().Active()).encode(), 0)); err == nil {
 			// The other process closes the connection once it has reported the empty history.
 			_, _ = io.Copy(io.Discard, secured)
 		}
@@ -178,6 +189,10 @@ func IsNodeRunning(ctx context.Context, options Options, address string) bool {
 
 // probeNode returns the result of exchange if a process of node answers at address within probeTimeout, and otherwise false.
 func probeNode(ctx context.Context, options Options, node platform.NodeID, address string, exchange func(*tls.Conn) bool) bool {
+	return probeWithPreamble(ctx, options, node, address, Preamble{Address: options.Address}.append(nil), exchange)
+}
+
+func probeWithPreamble(ctx context.Context, options Options, node platform.NodeID, address string, preamble []byte, exchange func(*tls.Conn) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	socket, err := dial.Dialer{}.DialContext(ctx, "tcp", address)
@@ -187,7 +202,7 @@ func probeNode(ctx context.Context, options Options, node platform.NodeID, addre
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	secured := tls.Client(socket, options.DialTLS)
-	if _, err := socket.Write(Preamble{Address: options.Address}.append(nil)); err != nil || secured.Handshake() != nil {
+	if _, err := socket.Write(preamble); err != nil || secured.Handshake() != nil {
 		return false
 	}
 	id, err := options.IdentifyPeer(secured.ConnectionState())

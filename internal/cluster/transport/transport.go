@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -41,6 +42,10 @@ type Options struct {
 	// that has refused this process.
 	Lineages     Lineages
 	OnSuperseded func(peer platform.NodeID)
+	// ClusterVersion selects the protocol of new connections. With nil that is the oldest.
+	ClusterVersion *clusterversion.Gate
+	// OnOutdated, if set, receives the error when a peer knows the cluster to require a later version than this binary has.
+	OnOutdated func(error)
 	// ResolveAddress returns a node's address, or "" if it is unknown.
 	ResolveAddress func(platform.NodeID) string
 	// DeadTimeout limits a handshake, and the wait for any byte after sending data. The default is 3 s.
@@ -89,6 +94,8 @@ type Transport struct {
 	// frameTime is the time from startTime to the latest frame, within frameTimeResolution.
 	frameTime atomic.Int64
 	startTime time.Duration
+	// versionErrorTime is the time from startTime at which logVersionError logs again.
+	versionErrorTime atomic.Int64
 
 	ctx       context.Context
 	cancel    context.CancelFunc

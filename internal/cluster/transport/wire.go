@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// preambleMagic ends with the version of the protocol between nodes.
+	// preambleMagic is the same for all releases from clusterversion.FirstRolling. The earlier ones end it with their protocol.
 	preambleMagic      = "MRDN\x06"
 	preambleFixedBytes = len(preambleMagic) + 2
 	maxAddressBytes    = 255
@@ -84,6 +84,9 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 		return Preamble{}, err
 	}
 	magic, rest := fixed[:len(preambleMagic)], fixed[len(preambleMagic):]
+	if last := len(magic) - 1; string(magic[:last]) == preambleMagic[:last] && magic[last] < preambleMagic[last] && lane(rest[0]) == laneMain {
+		return Preamble{}, fmt.Errorf("%w: %w: the peer runs an earlier release, which cannot run beside this one: start it with the new binary", errProtocol, errVersion)
+	}
 	if string(magic) != preambleMagic || lane(rest[0]) >= laneCount {
 		return Preamble{}, fmt.Errorf("%w: preamble %q, expected %q and a lane below %d", errProtocol, fixed, preambleMagic, laneCount)
 	}

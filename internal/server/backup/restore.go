@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -21,6 +22,9 @@ import (
 func (b *Backup) Verify(ctx context.Context) error {
 	return runOnAll(ctx, len(b.Manifest.Shards), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		shard := b.Manifest.Shards[index]
+		if version := clusterversion.Version(shard.Cut.ClusterVersion); version > clusterversion.Latest {
+			return fmt.Errorf("shard %d has cluster version %d, but this binary supports versions up to %d: use a newer binary", shard.Cut.Shard, version, clusterversion.Latest)
+		}
 		if err := b.readShard(shard, func(string, []byte) error { return ctx.Err() }); err != nil {
 			return err
 		}

@@ -17,8 +17,7 @@ import (
 
 const (
 	// requestTimeout limits one request to the topology group. It covers an election.
-	requestTimeout    = 5 * time.Second
-	splitPollInterval = 10 * time.Millisecond
+	requestTimeout = 5 * time.Second
 	// distributionMargin covers the answers that a silent node gets from peers before those have the new State.
 	distributionMargin     = 100 * time.Millisecond
 	distributionRetryDelay = 20 * time.Millisecond
@@ -145,14 +144,8 @@ func (s *adminService) SplitShard(ctx context.Context, request *meridianv1.Split
 	if err != nil {
 		return nil, err
 	}
-	for s.agent.State().FindGroup(response.CreatedId) == nil {
-		select {
-		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
-		case <-time.After(splitPollInterval):
-		}
-	}
-	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, nil
+	err = s.waitForState(ctx, func(state topology.State) bool { return state.FindGroup(response.CreatedId) != nil })
+	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, err
 }
 
 func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.CreateJoinTokenRequest) (*meridianv1.CreateJoinTokenResponse, error) {
@@ -186,6 +179,9 @@ func (s *adminService) RecordBackup(ctx context.Context, request *meridianv1.Rec
 }
 
 func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
+	if _, err := s.VerifyBinary(ctx, request.Binary); err != nil {
+		return nil, err
+	}
 	if err := s.prepareFormation(ctx, request.Seeds); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ import (
 
 // Config configures a node's process.
 type Config struct {
+	// Release is the version of the build, for the status.
+	Release       string
 	DataDirectory string
 	// ListenAddress is the client port. PeerListenAddress defaults to the next port.
 	ListenAddress, PeerListenAddress string

@@ -56,6 +56,8 @@ type CoreOptions struct {
 	ReplicaTuning      replica.Tuning
 	TopologyTuning     topology.Tuning
 	RouterTickInterval time.Duration
+	// Release is that of topology.Options.
+	Release string
 	// MaxDirectCount is that of relay.NewLayout. The default is from relay.ChooseMaxDirectCount.
 	MaxDirectCount int
 	// MachineFS is FS for the state machines. Without it, a full disk in a checkpoint stops the node.
@@ -105,7 +107,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	c.clock = clusterclock.New(clusterclock.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
-		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
+		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		HasMetPeers: options.HasMetPeers, AwaitsFormation: options.AwaitsFormation,
@@ -114,6 +116,9 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		return countMajorities(c.agent.State().Shards(), isIncluded)
 	}
 	state := c.agent.State()
+	if err := state.ApplyVersions(options.Runtime.ClusterVersion()); err != nil {
+		return nil, err
+	}
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.router = routing.NewRouter(routing.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,

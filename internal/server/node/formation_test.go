@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -38,7 +39,7 @@ func TestFirstNodeAcceptsChangesAfterAJoinThroughAnotherNode(t *testing.T) {
 	defer second.Close()
 	location := &meridianv1.NodeLocation{PeerAddress: c.reserveAddress(), ClientAddress: c.reserveAddress(), Machine: "third", Rack: "third"}
 	c.waitUntil(func(*meridianv1.ClusterStatus) bool {
-		_, err := meridianv1.NewMembershipClient(second).Join(c.ctx, &meridianv1.JoinRequest{Location: location, JoinKey: 1})
+		_, err := meridianv1.NewMembershipClient(second).Join(c.ctx, &meridianv1.JoinRequest{Location: location, JoinKey: 1, Binary: topology.DescribeBinary("")})
 		return err == nil
 	})
 	_, err = admin.RecordBackup(c.ctx, &meridianv1.RecordBackupRequest{})

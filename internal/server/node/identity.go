@@ -173,7 +173,7 @@ func readIdentity(dataDirectory string) (*meridianv1.NodeIdentity, error) {
 func joinCluster(ctx context.Context, seeds []string, token string, location *meridianv1.NodeLocation, logger *slog.Logger) (*meridianv1.NodeIdentity, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1, Seeds: seeds}
+	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1, Seeds: seeds, Binary: topology.DescribeBinary("")}
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		var lastError error
 		for _, seed := range seeds {
@@ -212,5 +212,9 @@ func requestJoin(ctx context.Context, seed, token string, request *meridianv1.Jo
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, joinAttemptTimeout)
 	defer cancel()
-	return meridianv1.NewMembershipClient(connection).Join(ctx, request)
+	membership := meridianv1.NewMembershipClient(connection)
+	if err := verifyJoin(ctx, membership, request.Binary); err != nil {
+		return nil, err
+	}
+	return membership.Join(ctx, request)
 }

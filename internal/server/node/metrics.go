@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -77,6 +78,8 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("clock_offset_seconds", "The system clock minus the cluster's time.", time.Duration(usage.ClockOffsetNs).Seconds())
 	writer.addFlag("cluster_time_unknown", "1 from the start until the node has learned the cluster's time.", usage.ClusterTimeUnknown)
 	writer.addGauge("groups", "The cluster's shards and its topology group.", float64(len(c.core.Agent().State().Groups)))
+	writer.addGauge("binary_cluster_version", "The newest cluster version that this node's binary supports.", float64(clusterversion.Latest))
+	writer.addGauge("active_cluster_version", "The cluster version whose formats the nodes write.", float64(c.core.Agent().State().Active()))
 	writer.addFlag("archive_failing", "1 if the latest attempt to archive the history failed.", usage.ArchiveError != "")
 	writer.addCounter("archive_failures_total", "Failed attempts to archive, and failed reads of the archive for which a shard waited.", c.archiver.FailureCount.Load())
 	writer.addGauge("last_backup_timestamp_seconds", "Unix time of the cut of the newest whole backup, or 0 if there is none.", time.Duration(c.core.Agent().State().LastBackupTime).Seconds())

@@ -77,6 +77,8 @@ type process struct {
 	failures            chan error
 	isStopping          atomic.Bool
 	diskSpaceRetryCount atomic.Int64
+	// replicaError is the latest result of topology.Agent.VerifyReplicas.
+	replicaError atomic.Pointer[error]
 }
 
 // Run runs a node until ctx ends, and then closes it. If the node cannot continue, as after a failed
@@ -192,6 +194,10 @@ func (p *process) start(ctx context.Context) error {
 		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
 	}
 	p.runtime = platform.NewSystem(p.fail)
+	transportOptions.ClusterVersion, transportOptions.OnOutdated = p.runtime.ClusterVersion(), p.fail
+	if err := p.verifyBinary(ctx, transportOptions); err != nil {
+		return err
+	}
 	if err := p.openLineage(ctx, transportOptions); err != nil {
 		return err
 	}
@@ -216,6 +222,7 @@ func (p *process) start(ctx context.Context) error {
 	p.startTime, p.verifier.AwaitRevocations = p.runtime.MonotonicTime(), p.awaitRevocations
 	p.transport.Start()
 	go p.findPeers(ctx)
+	go p.awaitReplicas(ctx)
 	p.openGateway(certificate.NewGatewayConfig())
 	go func() {
 		if err := p.gateway.Serve(clientListener); err != nil {
@@ -243,7 +250,7 @@ func (p *process) openCore() (err error) {
 		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
-		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
+		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, Release: p.config.Release,
 		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart, Fence: p.lineages,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
@@ -286,8 +293,9 @@ func (p *process) fail(err error) {
 	}
 }
 
-// stop closes the sockets first, so that the other nodes elect new leaders at once.
+// stop closes the sockets before the replicas, so that the other nodes at once elect new leaders for any that remain.
 func (p *process) stop() error {
+	p.handOver()
 	p.isStopping.Store(true)
 	p.gateway.Close()
 	p.transport.Close()

@@ -23,6 +23,7 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
@@ -111,7 +112,7 @@ func TestUnreachableImageRefusesALaterJoinToken(t *testing.T) {
 	c.check(err)
 	defer connection.Close()
 	location := &meridianv1.NodeLocation{PeerAddress: c.reserveAddress(), ClientAddress: c.reserveAddress(), Machine: "added", Rack: "added"}
-	identity, err := meridianv1.NewMembershipClient(connection).Join(c.ctx, &meridianv1.JoinRequest{Location: location, JoinKey: 1}, grpc.WaitForReady(true))
+	identity, err := meridianv1.NewMembershipClient(connection).Join(c.ctx, &meridianv1.JoinRequest{Location: location, JoinKey: 1, Binary: topology.DescribeBinary("")}, grpc.WaitForReady(true))
 	if !strings.Contains(status.Convert(err).Message(), "has only files from before") {
 		t.Fatalf("the join got the ID %d and error %v, expected a refusal", identity.GetNode(), err)
 	}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// handoverTimeout limits the part of a stop in which the node still serves. With the rest, it is below the 10 s
+	// after which Docker kills a container.
+	handoverTimeout = 6 * time.Second
+	// readinessInterval is the period at which a node that has started checks its replicas.
+	readinessInterval = 200 * time.Millisecond
+)
+
+var errReplicasUnchecked = errors.New("the node is starting")
+
+// handOver moves the node's leaders and clients to other nodes, and finishes the calls that it has accepted.
+func (p *process) handOver() {
+	startTime := time.Now()
+	p.logger.Info("node is stopping; it first hands over its leaders and clients")
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	var steps sync.WaitGroup
+	steps.Go(func() {
+		_, _ = awaitResult(ctx, func(done func(struct{}, error)) { p.core.Agent().HandOverLeaderships(func() { done(struct{}{}, nil) }) })
+	})
+	steps.Wait()
+	p.logger.Info("handover finished", "duration", time.Since(startTime))
+}
+
+// awaitReplicas clears replicaError once the node's replicas vote and have caught up. It does not set it again: the loss of one
+// shard's leader must not take all its nodes out of a load balancer.
+func (p *process) awaitReplicas(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, err := awaitResult(ctx, func(done func(struct{}, error)) {
+			p.core.Agent().VerifyReplicas(func(err error) { done(struct{}{}, err) })
+		})
+		if p.replicaError.Store(&err); err == nil {
+			p.logger.Info("the node's replicas vote and have caught up")
+			return
+		}
+		time.Sleep(readinessInterval)
+	}
+}
+
+// verifyReplicas returns why another node must not be stopped yet, or nil.
+func (p *process) verifyReplicas() error {
+	if err := p.replicaError.Load(); err != nil {
+		return *err
+	}
+	return errReplicasUnchecked
+}
