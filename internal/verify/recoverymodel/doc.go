@@ -21,6 +21,9 @@
 // In a joint configuration the voters are those of both sets, and a quorum is a majority of each. A replica without a
 // leader tells its peers what it knows to be committed, so that they learn of a change whose leader has failed.
 //
-// The fault assumption is that the replicas that have lost state are a minority of each configuration.
+// Voters change only through joint configurations. If a log ends with a promotion without one, as earlier releases wrote it,
+// the promoted learner is probed as if the configuration were joint.
+//
+// The fault assumption is that the replicas that have lost state are a majority of no voter set that the group has had.
 // A replica counts from its rollback until it holds an entry that was committed at or after its fence term.
 package recoverymodel

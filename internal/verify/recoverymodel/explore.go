@@ -17,9 +17,7 @@ type Options struct {
 	VoterCount int
 	Mutation   Mutation
 	Seed       uint64
-	// MovesJointly selects the membership protocol of package replica, and ends the schedule with the loss of a rack.
-	// Otherwise half of the moves add a voter and then remove one, as in the logs of earlier releases.
-	MovesJointly bool
+	Membership Membership
 	// Trace, if not nil, receives a description of each step.
 	Trace func(format string, arguments ...any)
 }
@@ -38,7 +36,7 @@ type explorer struct {
 	actions      []weightedAction
 	totalWeight  int
 	delayPercent int
-	movesJointly bool
+	membership   Membership
 }
 
 type weightedAction struct {
@@ -51,12 +49,18 @@ type weightedAction struct {
 // of liveness once the faults have ended.
 func Explore(options Options, statistics *Statistics) error {
 	e := &explorer{model: newModel(options.VoterCount, options.Mutation, statistics), random: rand.New(rand.NewPCG(options.Seed, 0))}
-	e.trace, e.movesJointly = options.Trace, options.MovesJointly
+	if e.trace, e.membership = options.Trace, options.Membership; e.membership.hasLearners() {
+		e.initializeReplicas(e.drawInitialConfiguration(options.VoterCount))
+	}
 	e.drawActions()
 	for step := 0; step < stepCount && e.violation == nil && !e.isLogExhausted; step++ {
 		statistics.StepCount++
+		changeCount := statistics.ConfigurationChangeCount
 		if e.random.IntN(100) < 15 || !e.deliverRandomMessage() {
 			e.runRandomAction()
+		}
+		if statistics.ConfigurationChangeCount > changeCount {
+			e.interruptChange()
 		}
 	}
 	if e.violation == nil {
@@ -71,12 +75,8 @@ func (e *explorer) drawActions() {
 	e.actions = []weightedAction{
 		{"time out", 8, e.timeOut},
 		{"time out", 2, e.startPreVote},
-		{"propose", 2, func(*replica) {
-			e.runOnLeader(func(r *replica) { e.appendEntry(r, r.log.entries[r.log.length].configuration) })
-		}},
-		{"change configuration", 6, func(*replica) {
-			e.runOnLeader(func(r *replica) { e.changeConfiguration(r, e.random.IntN(e.usedReplicaCount), e.drawIsJoint()) })
-		}},
+		{"propose", 2, func(*replica) { e.runOnLeader(e.proposeEntry) }},
+		{"change configuration", 6, func(*replica) { e.runOnLeader(e.proposeChange) }},
 		{"restart", 1, func(r *replica) { e.restart(r, false) }},
 		{"reboot", 1, func(r *replica) { e.restart(r, true) }},
 		{"roll back", 4, func(r *replica) {
@@ -87,6 +87,9 @@ func (e *explorer) drawActions() {
 		{"delay links", 3, e.delayLinks},
 		{"heal links", 2, func(*replica) { e.delayedLinks = [maxReplicaCount]replicaSet{} }},
 		{"release messages", 3, e.releaseMessages},
+	}
+	if e.membership.hasLearners() {
+		e.actions = append(e.actions, e.listChangeActions()...)
 	}
 	for index := range e.actions {
 		action := &e.actions[index]
@@ -136,7 +139,7 @@ func (e *explorer) timeOut(r *replica) {
 			return
 		}
 	}
-	if e.movesJointly && e.mutation != SkipCommitHint {
+	if e.membership != MixedMoves && e.mutation != SkipCommitHint {
 		e.sendCommitHints(r)
 	}
 	e.startPreVote(r)
@@ -207,7 +210,7 @@ func (e *explorer) checkLiveness() {
 			continue
 		}
 		if r.role == roleLeader {
-			e.appendEntry(r, r.log.entries[r.log.length].configuration)
+			e.proposeEntry(r)
 		}
 		e.timeOut(r)
 		for len(e.messages) > 0 {

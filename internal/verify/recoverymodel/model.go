@@ -16,15 +16,17 @@ type Statistics struct {
 	JointRecoveryCount int
 	// JointRackLossCount is the number of schedules that end with the loss of a rack in a joint configuration.
 	JointRackLossCount int
+	// RollbackCountsByChange divides RollbackCount by the kind of the last committed change, if it is not nil.
+	RollbackCountsByChange map[string]int
 }
 
 // model is one Raft group, the messages in flight, and the facts that the invariants compare against.
 type model struct {
 	mutation Mutation
-	// voterCount is the size of the initial configuration. Later ones have that many voters or one more.
-	voterCount int
-	replicas   [maxReplicaCount]replica
-	messages   []message
+	// voterCount is the size of the initial voter set, and smallestVoterCount that of the smallest that was ever proposed.
+	voterCount, smallestVoterCount int
+	replicas                       [maxReplicaCount]replica
+	messages                       []message
 	// usedReplicaCount is the number of replica IDs that have been in a configuration.
 	usedReplicaCount int
 	isLogExhausted   bool
@@ -43,13 +45,19 @@ type model struct {
 }
 
 func newModel(voterCount int, mutation Mutation, statistics *Statistics) *model {
-	m := &model{mutation: mutation, voterCount: voterCount, usedReplicaCount: voterCount, statistics: statistics}
-	m.committed.entries[0].configuration.incoming = 1<<voterCount - 1
+	m := &model{mutation: mutation, statistics: statistics}
+	m.initializeReplicas(configuration{incoming: 1<<voterCount - 1})
+	return m
+}
+
+// initializeReplicas precedes the first step. The members of first must have the lowest IDs.
+func (m *model) initializeReplicas(first configuration) {
+	m.voterCount, m.usedReplicaCount = first.incoming.countMembers(), first.getMembers().countMembers()
+	m.smallestVoterCount, m.committed.entries[0].configuration = m.voterCount, first
 	for id := range m.replicas {
 		initial := storage{log: m.committed}
 		m.replicas[id] = replica{id: id, rack: id, storage: initial, synced: initial}
 	}
-	return m
 }
 
 func (m *model) fail(format string, arguments ...any) {
@@ -82,34 +90,41 @@ func (m *model) deliver(received message) {
 	}
 }
 
-// canRollBack reports whether the replicas that have lost state stay a minority if r joins them.
-func (m *model) canRollBack(r *replica) bool {
-	count := 1
+func (m *model) countLostStates() (count int) {
 	for id := range m.replicas {
-		if id != r.id && m.replicas[id].hasLostState {
+		if m.replicas[id].hasLostState {
 			count++
 		}
 	}
-	return 2*count < m.voterCount && len(r.images) > 0
+	return count
+}
+
+// canRollBack reports whether every majority of every voter set keeps an intact replica if r loses state too.
+func (m *model) canRollBack(r *replica) bool {
+	return (r.hasLostState || m.countLostStates() < m.smallestVoterCount/2) && len(r.images) > 0
 }
 
 // rollBack reboots r with the state that its disk had syncCount syncs ago.
 func (m *model) rollBack(r *replica, syncCount int) {
 	r.synced = r.images[max(len(r.images)-syncCount, 0)]
 	r.hasLostState, r.lastFenceTerm = true, 0
-	m.statistics.RollbackCount++
+	if m.statistics.RollbackCount++; m.statistics.RollbackCountsByChange != nil {
+		m.statistics.RollbackCountsByChange[m.describeLastChange()]++
+	}
 	m.restart(r, true)
+}
+
+// canProposeChange reports whether the leader r has committed an entry of its term, and its last change.
+func (r *replica) canProposeChange() bool {
+	committed := r.getCommittedEntry()
+	return int(committed.term) == r.term && r.log.entries[r.log.length].configuration == committed.configuration
 }
 
 // changeConfiguration makes the leader r propose the next step toward replacing the voter removed: through
 // a joint configuration, or else by an addition and then a removal. The new voter is in the rack of removed.
 func (m *model) changeConfiguration(r *replica, removed int, isJoint bool) {
-	committed := r.getCommittedEntry()
-	current := committed.configuration
-	if int(committed.term) != r.term || r.log.entries[r.log.length].configuration != current {
-		return
-	}
-	switch {
+	switch current := r.getCommittedEntry().configuration; {
+	case !r.canProposeChange():
 	case current.outgoing != 0:
 		m.appendEntry(r, configuration{incoming: current.incoming})
 	case !current.incoming.contains(removed):

@@ -11,23 +11,28 @@ import (
 const lostCommit, twoLeaders, libraryPanic = "without entry", "second leader", "library panics"
 
 var (
-	seedCount = flag.Uint64("seed-count", 4000, "number of schedules for each group size in TestProtocolIsSafeAndLive")
-	firstSeed = flag.Uint64("first-seed", 0, "seed of the first schedule in TestProtocolIsSafeAndLive")
+	seedCount = flag.Uint64("seed-count", 4000, "number of schedules in each subtest that calls exploreSeeds")
+	firstSeed = flag.Uint64("first-seed", 0, "seed of the first of those schedules")
 )
+
+// exploreSeeds runs the schedules that the flags select with all rules, and fails t with the trace of the first violation.
+func exploreSeeds(t *testing.T, options Options) Statistics {
+	statistics := Statistics{RollbackCountsByChange: map[string]int{}}
+	for options.Mutation, options.Seed = NoMutation, *firstSeed; options.Seed < *firstSeed+*seedCount; options.Seed++ {
+		if Explore(options, &statistics) != nil {
+			options.Trace = t.Logf
+			t.Fatalf("seed %d: %v", options.Seed, Explore(options, &statistics))
+		}
+	}
+	t.Logf("%+v", statistics)
+	return statistics
+}
 
 func TestProtocolIsSafeAndLive(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("%d voters", voterCount), func(t *testing.T) {
 			t.Parallel()
-			var statistics Statistics
-			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-				options := Options{VoterCount: voterCount, Mutation: NoMutation, Seed: seed}
-				if Explore(options, &statistics) != nil {
-					options.Trace = t.Logf
-					t.Fatalf("seed %d: %v", seed, Explore(options, &statistics))
-				}
-			}
-			t.Logf("%+v", statistics)
+			statistics := exploreSeeds(t, Options{VoterCount: voterCount})
 			if min(statistics.CommitCount, statistics.ConfigurationChangeCount, statistics.RollbackCount, statistics.QuorumRecoveryCount) == 0 {
 				t.Errorf("statistics %+v, expected commits, configuration changes, rollbacks and recoveries through a quorum", statistics)
 			}

@@ -1,16 +1,24 @@
 package recoverymodel
 
 func (e *explorer) drawIsJoint() bool {
-	if e.movesJointly {
+	if e.membership == JointMoves {
 		return e.mutation != PromoteBeforeRemoval
 	}
 	return e.random.IntN(2) == 0
 }
 
+func (e *explorer) proposeChange(r *replica) {
+	if e.membership.hasLearners() {
+		e.proposeRandomChange(r)
+	} else {
+		e.changeConfiguration(r, e.random.IntN(e.usedReplicaCount), e.drawIsJoint())
+	}
+}
+
 func (m *model) sendCommitHints(r *replica) {
 	committed := r.getCommittedEntry()
-	for voter := range committed.configuration.getVoters().without(r.id).listMembers() {
-		m.send(r, voter, message{messageType: messageCommitHint, term: r.term, position: position{int(committed.term), r.commitIndex}})
+	for peer := range committed.configuration.getMembers().without(r.id).listMembers() {
+		m.send(r, peer, message{messageType: messageCommitHint, term: r.term, position: position{int(committed.term), r.commitIndex}})
 	}
 }
 
@@ -27,7 +35,7 @@ func (m *model) receiveCommitHint(r *replica, hint *message) {
 
 // loseRack stops the replicas of a random rack for good, unless some replica still depends on a recovery.
 func (e *explorer) loseRack() {
-	if !e.movesJointly {
+	if e.membership != JointMoves {
 		return
 	}
 	for id := range e.replicas {

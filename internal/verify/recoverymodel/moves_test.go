@@ -12,15 +12,7 @@ func TestJointMovesAreSafeAndSurviveTheLossOfARack(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("%d voters", voterCount), func(t *testing.T) {
 			t.Parallel()
-			var statistics Statistics
-			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-				options := Options{VoterCount: voterCount, Mutation: NoMutation, Seed: seed, MovesJointly: true}
-				if Explore(options, &statistics) != nil {
-					options.Trace = t.Logf
-					t.Fatalf("seed %d: %v", seed, Explore(options, &statistics))
-				}
-			}
-			t.Logf("%+v", statistics)
+			statistics := exploreSeeds(t, Options{VoterCount: voterCount, Membership: JointMoves})
 			if min(statistics.JointRecoveryCount, statistics.JointRackLossCount) == 0 {
 				t.Errorf("statistics %+v, expected recoveries and losses of a rack in joint configurations", statistics)
 			}
@@ -41,7 +33,7 @@ func TestJointMovesNeedTheirRules(t *testing.T) {
 		{Options{Mutation: ProbeOldVoters, VoterCount: 5, Seed: 1988}, lostCommit},
 	} {
 		t.Run(fmt.Sprintf("%s with %d voters", test.options.Mutation, test.options.VoterCount), func(t *testing.T) {
-			test.options.Trace, test.options.MovesJointly = t.Logf, true
+			test.options.Trace, test.options.Membership = t.Logf, JointMoves
 			if err := Explore(test.options, &Statistics{}); err == nil || !strings.Contains(err.Error(), test.expectedViolation) {
 				t.Fatalf("violation %v, expected one that contains %q", err, test.expectedViolation)
 			}
@@ -70,7 +62,7 @@ func TestEndOfAJointConfigurationNeedsCommitHints(t *testing.T) {
 		lastAppend.commitIndex = leader.commitIndex
 		s.deliver(lastAppend)
 		s.messages, s.lostReplicas, leader.role = nil, replicaSet(0).with(0), roleFollower
-		(&explorer{model: s.model, movesJointly: true}).checkLiveness()
+		(&explorer{model: s.model, membership: JointMoves}).checkLiveness()
 		if (s.violation != nil) != expectsViolation || expectsViolation && !strings.Contains(s.violation.Error(), noProgress) {
 			t.Errorf("mutation %s: violation %v, expected one only without the hints", mutation, s.violation)
 		}

@@ -97,9 +97,11 @@ func (m *model) countGrant(r *replica, voter int) {
 	} else if r.grants.contains(r.id) {
 		r.role, r.match = roleLeader, [maxReplicaCount]int{}
 		m.checkNewLeader(r)
-		m.appendEntry(r, r.log.entries[r.log.length].configuration)
+		m.proposeEntry(r)
 	}
 }
+
+func (m *model) proposeEntry(r *replica) { m.appendEntry(r, r.log.entries[r.log.length].configuration) }
 
 // appendEntry appends an entry to the leader's log, unless the log is at the model's limit.
 func (m *model) appendEntry(r *replica, next configuration) {
@@ -118,7 +120,7 @@ func (m *model) appendEntry(r *replica, next configuration) {
 }
 
 func (m *model) broadcastAppend(r *replica) {
-	for peer := range r.getCommittedEntry().configuration.getVoters().without(r.id).listMembers() {
+	for peer := range r.getCommittedEntry().configuration.getMembers().without(r.id).listMembers() {
 		m.send(r, peer, message{messageType: messageAppend, term: r.term, log: r.log, commitIndex: r.commitIndex, matchIndex: r.match[peer]})
 	}
 }

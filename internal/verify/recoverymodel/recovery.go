@@ -1,5 +1,7 @@
 package recoverymodel
 
+import "cmp"
+
 // Mutation removes one rule from the protocol.
 type Mutation string
 
@@ -41,6 +43,10 @@ const (
 	ProbeOldVoters Mutation = "probe-old-voters"
 	// PromoteBeforeRemoval moves a voter by an addition and then a removal.
 	PromoteBeforeRemoval Mutation = "promote-before-removal"
+	// RemoveDirectly removes a single voter without a joint configuration.
+	RemoveDirectly Mutation = "remove-directly"
+	// IgnoreDirectPromotion does not probe a learner that an uncommitted entry promotes without a joint configuration.
+	IgnoreDirectPromotion Mutation = "ignore-direct-promotion"
 	// SkipCommitHint lets only a leader tell a replica that a configuration is committed.
 	SkipCommitHint Mutation = "skip-commit-hint"
 	// SingleRound is the alternative without a fence term. A responder drops the messages of the prober's
@@ -129,7 +135,7 @@ func (m *model) receiveProbe(r *replica, probe *message) {
 	m.send(r, probe.source, message{
 		messageType: messageProbeReply, nonce: probe.nonce, fenceTerm: probe.fenceTerm,
 		term: r.term, position: maxPosition(r.log.getLastPosition(), r.floor), committedEntry: r.getCommittedEntry(),
-		isTrusted: !r.isSuspect && !r.log.getLastPosition().isBelow(r.floor),
+		isTrusted: !r.isSuspect && !r.log.getLastPosition().isBelow(r.floor), directlyPromoted: r.findDirectPromotion(),
 	})
 }
 
@@ -146,6 +152,11 @@ func (m *model) receiveProbeReply(r *replica, reply *message) {
 	state.highestPosition = maxPosition(state.highestPosition, reply.position)
 	if reply.committedEntry.configurationIndex > state.latestEntry.configurationIndex && m.mutation != ProbeOwnConfiguration {
 		state.latestEntry = m.mutateProbedVoters(reply.committedEntry)
+		m.sendProbes(r)
+	}
+	if c := &state.latestEntry.configuration; reply.directlyPromoted&^c.incoming != 0 && m.mutation != IgnoreDirectPromotion &&
+		reply.committedEntry.configurationIndex == state.latestEntry.configurationIndex {
+		c.incoming, c.outgoing = c.incoming|reply.directlyPromoted, cmp.Or(c.outgoing, c.incoming)
 		m.sendProbes(r)
 	}
 	hasQuorum := state.latestEntry.configuration.isQuorum(state.responders.with(r.id))

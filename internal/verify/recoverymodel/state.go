@@ -30,10 +30,12 @@ func (s replicaSet) listMembers() iter.Seq[int] {
 	}
 }
 
-// configuration is a set of voters. It is joint if outgoing is not empty.
-type configuration struct{ incoming, outgoing replicaSet }
+// configuration is a set of voters, and learners that only receive entries. It is joint if outgoing is not empty.
+type configuration struct{ incoming, outgoing, learners replicaSet }
 
 func (c configuration) getVoters() replicaSet { return c.incoming | c.outgoing }
+
+func (c configuration) getMembers() replicaSet { return c.getVoters() | c.learners }
 
 func (c configuration) isQuorum(set replicaSet) bool {
 	isMajority := func(voters replicaSet) bool {
@@ -157,4 +159,6 @@ type message struct {
 	nonce, fenceTerm int
 	committedEntry   entry
 	isTrusted        bool
+	// directlyPromoted is the result of findDirectPromotion on the sender of a probe reply.
+	directlyPromoted replicaSet
 }
