@@ -33,7 +33,7 @@ func getCallKind(request *meridianv1.Request) callKind {
 		return kindAction
 	case *meridianv1.Request_ResolveRequest:
 		return kindResolve
-	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession, *meridianv1.Request_Subscribe:
 		return kindSession
 	}
 	return kindRead

@@ -61,6 +61,8 @@ type Client struct {
 	failoverState
 	renewalLinkState
 	router router
+	// subscriptions holds those that are not closed.
+	subscriptions map[subscriptionKey]*Subscription
 }
 
 // New returns a client that connects in the background. Calls submitted meanwhile are queued.
@@ -75,6 +77,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
 	c.events.recorder, c.router.isDisabled = options.Recorder, options.DisableRouting
 	c.events.role = parseTokenRole(options.Credentials.Token)
+	c.subscriptions = map[subscriptionKey]*Subscription{}
 	c.initializeRetries()
 	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -20,7 +20,8 @@ const (
 type completion struct {
 	result  Result
 	handler Handler
-	callID  uint64
+	// callID is 0 without a recorder, and for a batch of notifications.
+	callID uint64
 	// session is set if the call belongs to a session and has a 3xx code, and staleLease if that is 300.
 	session    *Session
 	staleLease *meridianv1.Lease
@@ -65,6 +66,8 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		for count = 0; err == nil && count < len(window) && responses.Scan(); {
 			if responses.Number == wire.IsBusyField {
 				c.router.busyEndTime = now + busyDelay
+			} else if responses.Number == wire.NotificationsField {
+				completions = append(completions, c.completeNotifications(responses.Bytes))
 			} else if window[count], err = c.peekAndPrefetch(responses.Bytes); err == nil {
 				count++
 			}

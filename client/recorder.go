@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -20,6 +21,7 @@ const (
 	eventResponseField
 	eventAttemptCountField
 	eventRoleField
+	eventNotificationsField
 )
 
 // Recorder writes the client record that `meridian verify` reads. Any number of clients may share one.
@@ -88,9 +90,21 @@ func (l *eventLog) recordResults(unixNanoseconds int64, completions []completion
 	}
 	l.mutex.Lock()
 	for index := range completions {
-		done := &completions[index]
-		l.appendEvent(done.callID, unixNanoseconds, done.result.AttemptCount, eventResponseField, done.result.Encoded)
+		if done := &completions[index]; done.callID != 0 {
+			l.appendEvent(done.callID, unixNanoseconds, done.result.AttemptCount, eventResponseField, done.result.Encoded)
+		}
 	}
+	l.mutex.Unlock()
+	l.flushEvents()
+}
+
+func (l *eventLog) recordNotifications(batch *meridianv1.NotificationBatch) {
+	if l.recorder == nil {
+		return
+	}
+	encoded, _ := batch.MarshalVT() // MarshalVT has no failure path for these messages.
+	l.mutex.Lock()
+	l.appendEvent(0, time.Now().UnixNano(), 0, eventNotificationsField, encoded)
 	l.mutex.Unlock()
 	l.flushEvents()
 }

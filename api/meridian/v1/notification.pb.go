@@ -22,7 +22,7 @@ const (
 )
 
 // Subscribe makes the node push, on this stream, the changes that others make to the accounts that session leases.
-// It needs the right to renew that session. It replaces the stream's subscription of the same location, and lasts
+// It needs the right to renew that session. It replaces the stream's subscription of the same session, and lasts
 // until the stream or the session ends. Its Response has only timestamp, which is the first resume_timestamp.
 type Subscribe struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`

@@ -14,6 +14,7 @@ type committer struct {
 	command *command.Command
 	plan    *Plan
 	effects *effect.List
+	holders []Holder
 }
 
 // Commit applies plan to the local legs of c and adds their effects, which alias c, plan and remoteVotes.
@@ -27,6 +28,7 @@ func (e *Economy) Commit(
 	m := &e.committer
 	m.command, m.plan, m.effects = c, plan, effects
 	e.loadLegs(plan)
+	m.listHolders()
 	switch {
 	case c.Type == command.TypeTransaction && len(plan.vote.shipments)+len(plan.vote.placements) == 0:
 		m.commitOperations(&plan.vote)

@@ -60,6 +60,8 @@ func authorizeRequest(credential *meridianv1.Credential, request *meridianv1.Req
 		return authorizeLocation(credential, "open_session.location", body.OpenSession.GetLocation())
 	case *meridianv1.Request_RenewSession:
 		return authorizeLocation(credential, "renew_session.session.location", body.RenewSession.GetSession().GetLocation())
+	case *meridianv1.Request_Subscribe:
+		return authorizeLocation(credential, "subscribe.session.location", body.Subscribe.GetSession().GetLocation())
 	case *meridianv1.Request_CloseSession:
 		return authorizeLocation(credential, "close_session.session.location", body.CloseSession.GetSession().GetLocation())
 	}

@@ -68,6 +68,7 @@ type exchange struct {
 	isInputEnded        bool
 	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
 	isRouted  bool
+	pushed    pushedOutput
 	admission admission.Connection
 }
 
@@ -209,6 +210,11 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 	}
 	var storage [11]byte
 	e.output = wire.AppendElement(e.output, response, wire.AppendVarintField(storage[:0], tagField, tag))
+	e.chargeLargeOutput()
+}
+
+// chargeLargeOutput has an output of at least flushOutputBytes written at once, charged and watched.
+func (e *exchange) chargeLargeOutput() {
 	if len(e.output) < flushOutputBytes {
 		return
 	}
@@ -275,6 +281,9 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.admission.Publish()
+	if len(e.pushed.elements) > 0 && !e.isOutputDiscarded && (e.pushed.isUrgent || len(e.output) > 0) {
+		e.appendPushedOutput()
+	}
 	if e.isRouted && len(e.output) > 0 && e.gateway.messageRate.isBusy.Load() {
 		e.output = wire.AppendVarintField(e.output, wire.IsBusyField, 1)
 	}

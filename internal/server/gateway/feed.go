@@ -14,7 +14,7 @@ var errFeedReplaced = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED,
 	admission.MaxFeedCount, admission.MaxFeedPermitCount)}
 
 // feedSender sends batch, and calls reportProgress after each part of it.
-type feedSender func(batch *meridianv1.FeedBatch, reportProgress func()) error
+type feedSender = func(batch *meridianv1.FeedBatch, reportProgress func()) error
 
 // serveFeed returns once the feed has ended, even if its caller has stopped reading. interruptSend must make a blocked
 // send fail. If it is nil, the return of the caller of serveFeed must do that.

@@ -43,6 +43,8 @@ type Options struct {
 	Cluster routing.Submitter
 	Runtime platform.Runtime
 	Queries Queries
+	// Notifications, if set, serves the subscriptions.
+	Notifications Subscriber
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
 	GetRoutes func(knownDigest uint64) []byte
 	Verifier  *auth.Verifier

@@ -35,6 +35,7 @@ var jsonEncoding = protojson.MarshalOptions{UseProtoNames: true}
 func (g *Gateway) initializeHTTP() {
 	g.Handle("POST /v1/call", meridianv1.Role_ROLE_READER, http.HandlerFunc(g.handleCall))
 	g.Handle("POST /v1/feed", meridianv1.Role_ROLE_READER, http.HandlerFunc(g.handleFeed))
+	g.Handle("POST /v1/notifications", meridianv1.Role_ROLE_READER, http.HandlerFunc(g.handleNotifications))
 	g.Handle("GET /healthz", RolePublic, http.HandlerFunc(g.handleHealth))
 }
 
@@ -122,16 +123,23 @@ func applyIdempotencyKey(request *meridianv1.Request, key string) *meridianv1.Er
 	return nil
 }
 
-// handleFeed writes one FeedBatch on each line. A feed that fails ends with a line that has only an error.
 func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Request) {
-	request, hasOutput := &meridianv1.FeedRequest{}, false
+	serveJSONStream(g, writer, httpRequest, &meridianv1.FeedRequest{}, g.serveFeed)
+}
+
+// serveJSONStream decodes request, and writes each batch of serve on a line. A stream that fails ends with a line that has only an error.
+func serveJSONStream[Request, Batch proto.Message](
+	g *Gateway, writer http.ResponseWriter, httpRequest *http.Request, request Request,
+	serve func(ctx context.Context, request Request, send func(batch Batch, reportProgress func()) error, interruptSend func()) *meridianv1.Error,
+) {
+	hasOutput := false
 	failure := g.readJSON(writer, httpRequest, request)
 	if failure == nil {
 		g.reportingCount.Add(1)
 		defer func() { time.AfterFunc(responseEndDelay, func() { g.reportingCount.Add(-1) }) }()
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		controller := http.NewResponseController(writer)
-		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch, reportProgress func()) error {
+		failure = serve(httpRequest.Context(), request, func(batch Batch, reportProgress func()) error {
 			hasOutput = true
 			return errors.Join(writeJSONLine(progressWriter{writer, recordPartBytes, reportProgress}, batch), controller.Flush())
 		}, func() { _ = controller.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) })

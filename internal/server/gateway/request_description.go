@@ -64,7 +64,7 @@ func describeRequest(request *meridianv1.Request, encodedBytes int, isDeferred b
 	case *meridianv1.Request_Read:
 		overheadBytes = commandOverheadBytes
 		describeRead(&description, body.Read)
-	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession, *meridianv1.Request_Subscribe:
 		description.Class, overheadBytes = routing.ClassSession, commandOverheadBytes
 	case *meridianv1.Request_ListOrders:
 		description.Key = body.ListOrders.GetAccount()

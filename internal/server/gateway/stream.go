@@ -21,6 +21,7 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, input *
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
 	e.cancel, e.countProgress, input.reportPart = cancel, countProgress, e.reportUpload
+	_, e.pushed.isDedicated = stream.(*notificationStream)
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {

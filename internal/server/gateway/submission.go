@@ -207,6 +207,8 @@ func (s *submission) startRequest(request *meridianv1.Request, description *admi
 	e, deadline := s.exchange, s.arrivalTime+description.Timeout
 	if isQuery(request) {
 		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
+	} else if subscribe, isSubscribe := request.Body.(*meridianv1.Request_Subscribe); isSubscribe {
+		e.startSubscription(subscribe.Subscribe, token)
 	} else if failure := s.addCall(request, routing.Call{Class: description.Class, Deadline: deadline, Sink: e, Token: token}); failure != nil {
 		e.finishRequest(token, encodeFailure(failure), false)
 	}
