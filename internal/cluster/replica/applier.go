@@ -155,7 +155,7 @@ func (a *applier) applyBatch(batch *applyBatch) {
 // once. Raft therefore never waits for the machine. While the machine lags, the batch holds locations instead
 // of data, so the backlog takes little memory.
 func (g *group) dispatchEntries(entries []*raftpb.Entry) {
-	if g.hasFailedMachine() {
+	if g.phase.hasLostMachine() {
 		g.skipEntries(entries)
 		return
 	}
@@ -184,14 +184,14 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 }
 
 func (g *group) getAppliedIndex() uint64 {
-	if g.applier == nil {
+	if !g.phase.hasMachine() {
 		return 0
 	}
 	return g.applier.appliedIndex.Load()
 }
 
 func (g *group) getApplyBacklogBytes() int64 {
-	if g.applier == nil {
+	if !g.phase.hasMachine() {
 		return 0
 	}
 	return g.applier.backlogBytes.Load()

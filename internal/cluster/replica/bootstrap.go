@@ -110,7 +110,7 @@ func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error
 // that it would otherwise have been created with. It keeps its term, vote and floor.
 func (g *group) adoptInitialCheckpoint(initial descriptor, done func(error)) {
 	switch h := g.host; {
-	case g.isStopped || g.origin != originNone:
+	case g.phase == phaseStopped || g.origin != originNone:
 		unused := replicaDirectory{g.id, g.replica, initial.directoryID}
 		h.postDeletion(g.id, func(directory replicaDirectory) bool { return directory == unused }, false)
 		done(fmt.Errorf("bootstrap group %d: %w", g.id, ErrGroupExists))

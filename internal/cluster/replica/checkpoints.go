@@ -54,7 +54,7 @@ func (g *group) needsCatchUpCheckpoint() bool {
 }
 
 func (g *group) canStartCheckpoint() bool {
-	return g.raft != nil && g.applier != nil && !g.checkpoints.isBusy && !g.host.disk.isExhausted
+	return g.phase == phaseRunning && !g.checkpoints.isBusy && !g.host.disk.isExhausted
 }
 
 func (g *group) startRequestedCheckpoint() {
@@ -109,7 +109,7 @@ func (h *Host) scheduleCheckpoints() {
 			busyCount++
 		}
 		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
-		if pinsLog && g.hasFailedMachine() && !g.isOpenDeferred {
+		if pinsLog && g.phase == phaseFailed {
 			g.releaseSkippedEntries()
 		}
 		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
@@ -187,14 +187,14 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 	if g.host.disk.isFull {
 		return firstNeeded
 	}
-	if g.raft == nil || g.hasFailedMachine() && !g.hasLeaderWithMachine() {
+	if !g.phase.runsRaft() || g.phase.hasLostMachine() && !g.hasLeaderWithMachine() {
 		// No machine is known to have these entries, so the logs may be their only copy.
 		return g.getSegmentAfter(g.replicatedIndex)
 	}
 	getSegmentWithinLimit := func(index uint64, limitBytes int64) uint64 {
 		return max(g.getSegmentAfter(index), lastSegment-min(lastSegment, uint64(limitBytes/tuning.SegmentBytes)))
 	}
-	if g.hasFailedMachine() {
+	if g.phase.hasLostMachine() {
 		// It may have been the leader, with the higher limit. releaseSkippedEntries advances its checkpoint.
 		return getSegmentWithinLimit(g.replicatedIndex, 4*tuning.MaxLogBytes)
 	}

@@ -17,19 +17,33 @@ import (
 type damageLevel uint64
 
 const (
-	damageNone damageLevel = iota
-	damageLatent
-	// damageFailed means that the machine is closed: see failed_machine.go.
-	damageFailed
+	damageNone   damageLevel = 0
+	damageLatent damageLevel = 1
+	// damageFailed means that the replica has no machine: see without_machine.go.
+	damageFailed damageLevel = 2
 )
 
-// observeDamageLevel notes the level in a heartbeat or its response.
-func (g *group) observeDamageLevel(heartbeat *raftpb.Message) {
-	if m := g.getMember(ID(heartbeat.GetFrom())); m != nil && heartbeat.GetTerm() >= g.hardState.term {
-		// A closed or replaced machine no longer has what the member has reported as applied.
-		if level := damageLevel(heartbeat.GetLogTerm()); level != m.damageLevel {
-			m.damageLevel, m.appliedIndex, m.lag, m.targetIndex = level, 0, activeTimeout, g.hardState.commit
-		}
+func (g *group) getDamageLevel() damageLevel {
+	switch {
+	case g.phase.hasLostMachine():
+		return damageFailed
+	case g.phase.hasMachine() && g.damage != nil:
+		return damageLatent
+	default:
+		return damageNone
+	}
+}
+
+// needsRebuild reports whether the replica waits for a snapshot that replaces damaged files.
+func (g *group) needsRebuild() bool {
+	return g.getDamageLevel() != damageNone && g.phase != phaseDeferred
+}
+
+// observeDamageLevel notes the level of the sender of a heartbeat or of its response.
+func (g *group) observeDamageLevel(heartbeat *raftpb.Message, level damageLevel) {
+	// A closed or replaced machine no longer has what the member has reported as applied.
+	if m := g.getMember(ID(heartbeat.GetFrom())); m != nil && heartbeat.GetTerm() >= g.hardState.term && level != m.damageLevel {
+		m.damageLevel, m.appliedIndex, m.lag, m.targetIndex = level, 0, activeTimeout, g.hardState.commit
 	}
 }
 
@@ -43,7 +57,7 @@ func (a *applier) ReportLatentDamage(err error) {
 func (g *group) noteDamage(err error) {
 	if g.damage == nil {
 		g.logger.Error("a file is damaged; the replica goes on, and waits for a snapshot", "error", err)
-		g.damage, g.damageLevel, g.host.isStatusStale = err, damageLatent, true
+		g.damage, g.host.isStatusStale = err, true
 	}
 }
 
@@ -74,7 +88,7 @@ func (g *group) transferToCompleteVoter() {
 		return
 	}
 	var target ID
-	targetLevel := g.damageLevel
+	targetLevel := g.getDamageLevel()
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if m := g.getMember(ID(id)); m != nil && m.id != g.replica && m.isActive() && m.damageLevel < targetLevel && !progress.IsLearner && progress.Match >= g.lastEntry.index {
 			target, targetLevel = m.id, m.damageLevel

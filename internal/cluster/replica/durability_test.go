@@ -68,7 +68,7 @@ func TestStalePreVoteGrantIsNotCounted(t *testing.T) {
 		isolated.host.postRequest(func() {
 			g.handleRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(InitialID(from))), To: new(uint64(g.replica)), Term: new(storedTerm + 1),
-			})
+			}, annotation{})
 		})
 		c.RunFor(10 * time.Millisecond)
 	}

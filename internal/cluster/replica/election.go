@@ -135,7 +135,7 @@ func (g *group) handleDisconnect(node platform.NodeID) {
 			m.appliedIndex, m.lag, m.targetIndex = 0, activeTimeout, g.hardState.commit
 		}
 	}
-	if g.raft != nil && g.leader != 0 && g.leader.Node() == node {
+	if g.phase.runsRaft() && g.leader != 0 && g.leader.Node() == node {
 		g.handleLeaderLoss()
 	}
 }
@@ -185,7 +185,7 @@ func (g *group) campaign() {
 }
 
 // admitElectionMessage reports whether the library should get m, a vote message or MsgTimeoutNow.
-func (g *group) admitElectionMessage(m *raftpb.Message) bool {
+func (g *group) admitElectionMessage(m *raftpb.Message, note annotation) bool {
 	switch m.GetType() {
 	case raftpb.MsgTimeoutNow:
 		g.election.transferTerm = m.GetTerm() + 1
@@ -194,7 +194,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 		return m.GetReject() || !g.election.hasYielded && !g.isStalePreVoteGrant(m)
 	case raftpb.MsgVoteResp:
 		// A vote for another log belongs to a campaign in the same term that an old disk has forgotten.
-		return m.GetReject() || m.GetLogTerm() == g.lastEntry.term
+		return m.GetReject() || note.candidateLogTerm == g.lastEntry.term
 	case raftpb.MsgVote:
 		g.candidateLogTerms[ID(m.GetFrom())] = m.GetLogTerm()
 		// The library gives a vote request a context only in a transfer.

@@ -29,6 +29,10 @@ func FuzzFrameRoundTrip(f *testing.F) {
 				newEntry(entryID{3, 9}, raftpb.EntryConfChange, []byte("short")),
 			},
 		}},
+		message{
+			kind: messageRaft, raft: &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(3))},
+			annotation: annotation{damageLatent, 2, 3, 4, 5, 6},
+		},
 		message{kind: messageProbeReply, group: 2, number: 5, entry: entryID{3, 9}, configuration: members, manifest: []byte("files")},
 	))
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -30,7 +30,7 @@ type entryFetch struct {
 
 // fetchReleasedEntries requests the next entries for m, if it needs them. It is called at each maintenance and acknowledgement.
 func (g *group) fetchReleasedEntries(m *member, acknowledgedIndex uint64) {
-	if !g.isLeader() || m.upload == nil || !m.isActive() || g.damageLevel == damageNone || m.lastIndex == 0 {
+	if !g.isLeader() || m.upload == nil || !m.isActive() || g.getDamageLevel() == damageNone || m.lastIndex == 0 {
 		return
 	}
 	var source *member

@@ -56,7 +56,7 @@ func (a *applier) isApplying() bool { return a.backlogBytes.Load() > a.held.tota
 
 // postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to and is not catching up.
 func (g *group) postHeldEntriesIfUrgent() {
-	if g.applier != nil && (g.isLeader() || g.election.isLeaderLost && g.applier.held.totalBytes < batchBytes) {
+	if g.phase.hasMachine() && (g.isLeader() || g.election.isLeaderLost && g.applier.held.totalBytes < batchBytes) {
 		g.applier.postHeldEntries()
 	}
 }

@@ -34,10 +34,10 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 			for range followerCount {
 				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{totalBytes: test.heldBytes}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)
-				h.groups = append(h.groups, &group{applier: a})
+				h.groups = append(h.groups, &group{lifecycle: lifecycle{phase: phaseRunning}, applier: a})
 			}
 			if test.isLeading {
-				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader, leading: leaderState{leadership: test.leadership}})
+				h.groups = append(h.groups, &group{lifecycle: lifecycle{phase: phaseRunning}, applier: &applier{}, role: raft.StateLeader, leading: leaderState{leadership: test.leadership}})
 			}
 			h.startFollowerBatches()
 			startedCount := 0

@@ -31,26 +31,17 @@ type group struct {
 	writtenHardState  hardState
 	pendingWriteCount int
 	applyQueue        platform.Queue
-	// applier is nil for an empty replica and while the machine is closed or has failed.
-	applier *applier
-	// raft is nil until the machine is open, and after stop.
+	lifecycle
+	// applier is set while phase.hasMachine, and raft while phase.runsRaft.
+	applier   *applier
 	raft      *raft.RawNode
 	isChanged bool
-	isStopped bool
-	// closeCallbacks is not nil while the machine closes.
-	closeCallbacks []func()
 	// campaignsFirst is set on the first voter of a new group.
 	campaignsFirst bool
 	// creationTime is when this process created or restored the replica.
 	creationTime time.Duration
-	// openTime is when the machine last began to open. For isOpenDeferred, see deferred_open.go.
-	openTime       time.Duration
-	isOpenDeferred bool
 	// isNewlyCreated is true if this process created the replica.
 	isNewlyCreated bool
-	// initialStateError is set while the replica waits for a peer, until initialStateDeadline: see initial_state.go.
-	initialStateError    error
-	initialStateDeadline time.Duration
 
 	// role, leader and lastEntry are as of the last raft.Ready. lastEntry may not be durable yet.
 	role      raft.StateType
@@ -73,9 +64,6 @@ type group struct {
 	recovery *recoveryState
 	incoming *incomingSnapshot
 	refused  refusedSnapshot
-	// damage is the damage in the machine's files, or nil: see damage.go.
-	damage      error
-	damageLevel damageLevel
 	// deletedDirectory is that of a failed machine, if it was deleted to make space for a snapshot.
 	deletedDirectory replicaDirectory
 	// readerIndex is the last entry that all of the host's logReaders have.
@@ -84,7 +72,7 @@ type group struct {
 	replicatedIndex uint64
 }
 
-func (g *group) isLeader() bool { return g.raft != nil && g.role == raft.StateLeader }
+func (g *group) isLeader() bool { return g.phase.runsRaft() && g.role == raft.StateLeader }
 
 // markChanged has the group processed before the end of the pass.
 func (g *group) markChanged() {
@@ -122,22 +110,18 @@ func (g *group) tick(elapsed time.Duration) {
 	switch {
 	case g.isLeader():
 		g.tickLeader(elapsed)
-	case g.raft != nil:
+	case g.phase.runsRaft():
 		g.tickFollower(elapsed)
 	}
 }
 
 func (g *group) runMaintenance() {
 	g.freeReplacedSpace()
-	if g.isOpenDeferred {
-		g.resumeDeferredOpen()
-	} else if g.damage != nil {
+	if g.phase.runsRaft() && g.needsRebuild() {
 		g.requestRebuild()
 	}
-	switch {
-	case g.raft == nil:
-		g.checkInitialStateDeadline()
-		g.deferBlockedOpen()
+	switch g.advancePhase(); {
+	case !g.phase.runsRaft():
 		for _, node := range g.host.placements[g.id].nodes {
 			g.queryCheckpoint(node)
 		}
@@ -154,10 +138,10 @@ func (g *group) runMaintenance() {
 }
 
 func (g *group) handleMessage(m *message) {
-	if g.initialStateError != nil {
+	if g.phase == phaseAwaitingPeer {
 		g.startWithoutInitialState()
 	}
-	if g.raft == nil {
+	if !g.phase.runsRaft() {
 		g.handleMessageBeforeStart(m)
 		return
 	}
@@ -179,7 +163,7 @@ func (g *group) handleMessage(m *message) {
 			g.recovery.leader = m.from
 		}
 	case m.kind == messageRaft:
-		g.handleRaftMessage(m.raft)
+		g.handleRaftMessage(m.raft, m.annotation)
 	case m.kind == messageMissing:
 		g.handleMissing(m.from)
 	case m.kind == messageInviteReply:
@@ -212,7 +196,7 @@ func (g *group) handleCurrentTermMessage(m *message) {
 	}
 }
 
-func (g *group) handleRaftMessage(m *raftpb.Message) {
+func (g *group) handleRaftMessage(m *raftpb.Message, note annotation) {
 	isCurrent := m.GetTerm() >= g.hardState.term
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
@@ -221,9 +205,9 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 			return
 		}
 		g.observeLeader(m.GetTerm())
-		g.observeDamageLevel(m)
+		g.observeDamageLevel(m, note.damageLevel)
 		if isCurrent {
-			g.replicatedIndex = m.GetIndex()
+			g.replicatedIndex = note.replicatedIndex
 		}
 	case raftpb.MsgApp:
 		g.observeLeader(m.GetTerm())
@@ -236,9 +220,9 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 			// This answers a message of an earlier term. The library would take it for an empty log, and ask for a snapshot.
 			return
 		}
-		g.observeFollower(m)
+		g.observeFollower(m, note)
 	default:
-		if !g.admitElectionMessage(m) {
+		if !g.admitElectionMessage(m, note) {
 			return
 		}
 	}
@@ -251,12 +235,12 @@ func (g *group) acceptsEntries() bool {
 	if g.hasNeverHadState() {
 		return false
 	}
-	return !g.host.disk.isFull && !g.isOpenDeferred && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
+	return !g.host.disk.isFull && g.phase != phaseDeferred && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
 }
 
 // processReady carries out what the library asks for.
 func (g *group) processReady() {
-	for g.raft != nil && g.raft.HasReady() {
+	for g.phase.runsRaft() && g.raft.HasReady() {
 		ready := g.raft.Ready()
 		previous := g.hardState
 		if state := ready.HardState; state != nil {
@@ -328,7 +312,7 @@ func (g *group) write(done func([]wal.Location), records ...wal.Record) {
 	g.pendingWriteCount++
 	g.host.writes.addRecords(func(locations []wal.Location) {
 		g.pendingWriteCount--
-		if !g.isStopped {
+		if g.phase != phaseStopped {
 			done(locations)
 		}
 	}, records...)
@@ -353,6 +337,7 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 	if g.withholdFromLearner(m) {
 		return
 	}
+	var note annotation
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		g.sendAppend(m)
@@ -361,15 +346,14 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 		g.requestUpload(ID(m.GetTo()))
 		return
 	case raftpb.MsgHeartbeatResp:
-		m.Index, m.LogTerm = new(g.getAppliedIndex()), new(uint64(g.damageLevel))
-		m.RejectHint, m.Commit = new(g.log.base.index+1), new(g.log.getLastIndex())
+		note = annotation{damageLevel: g.getDamageLevel(), appliedIndex: g.getAppliedIndex(), firstIndex: g.log.base.index + 1, lastIndex: g.log.getLastIndex()}
 	case raftpb.MsgHeartbeat:
-		m.Index, m.LogTerm = new(g.replicatedIndex), new(uint64(g.damageLevel))
+		note = annotation{damageLevel: g.getDamageLevel(), replicatedIndex: g.replicatedIndex}
 	case raftpb.MsgVoteResp:
-		m.LogTerm = new(g.candidateLogTerms[ID(m.GetTo())])
+		note = annotation{candidateLogTerm: g.candidateLogTerms[ID(m.GetTo())]}
 	}
 	if isPeerMessage(m.GetType()) && m.GetTo() != raft.None {
-		g.sendMessage(message{kind: messageRaft, to: ID(m.GetTo()), raft: m})
+		g.sendMessage(message{kind: messageRaft, to: ID(m.GetTo()), raft: m, annotation: note})
 	}
 }
 
@@ -397,7 +381,7 @@ func (g *group) reportLeader() {
 	g.logger.Info("leader changed", "leader", g.leader, "term", g.hardState.term)
 	if report := g.host.options.OnLeaderChange; report != nil {
 		leader := g.leader
-		if leader == g.replica && g.hasFailedMachine() {
+		if leader == g.replica && g.phase.hasLostMachine() {
 			leader = 0
 		}
 		report(g.id, leader.Node(), g.hardState.term)

@@ -54,7 +54,7 @@ func (g *group) getDirectory() replicaDirectory {
 // open opens the machine, if the replica has one, and then starts Raft.
 func (g *group) open() {
 	h := g.host
-	if g.isStopped {
+	if g.phase == phaseStopped {
 		return
 	}
 	if g.origin == originNone {
@@ -62,7 +62,8 @@ func (g *group) open() {
 		return
 	}
 	a, d, directory := &applier{group: g, queue: g.applyQueue}, g.descriptor, g.getDirectory()
-	g.applier, g.openTime = a, h.now
+	g.transition(eventOpen, nil)
+	g.applier = a
 	h.openMachineCount++
 	a.postToMachine(func() {
 		var machine Machine
@@ -124,13 +125,17 @@ func (g *group) attachCheckpoint(checkpoint Checkpoint) (last entryID, members c
 
 // startRaft creates the library's state, for a machine that has applied last.
 func (g *group) startRaft(last entryID, members configuration) {
+	g.startRaftAfter(eventStartRaft, nil, last, members)
+}
+
+// startRaftAfter is startRaft for the arguments e and cause of transition.
+func (g *group) startRaftAfter(e event, cause error, last entryID, members configuration) {
 	g.lastEntry, g.dispatched, g.role, g.leader = g.log.getLastEntry(), last, raft.StateFollower, 0
 	if g.hardState.term < last.term {
 		g.hardState = hardState{term: last.term}
 	}
 	g.hardState.commit = min(max(g.hardState.commit, last.index), g.lastEntry.index)
-	var err error
-	g.raft, err = raft.NewRawNode(&raft.Config{
+	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(g.replica),
 		// The library is never ticked, so with CheckQuorum it refuses votes until forgetLeader.
 		ElectionTick:              2,
@@ -152,13 +157,14 @@ func (g *group) startRaft(last entryID, members configuration) {
 		g.handleStorageError(err)
 		return
 	}
+	g.transition(e, cause)
+	g.raft = node
 	g.setConfiguration(members)
 	g.deleteUnusedSnapshots()
 	g.checkpoints.reset(g.host)
 	g.checkpoints.catchUpIndex = g.hardState.commit
 	g.election = electionState{lastQueryTime: g.host.now}
 	g.markChanged()
-	g.host.isStatusStale = true
 	if g.isSuspect {
 		g.startRecovery()
 	} else {
@@ -174,8 +180,8 @@ func (g *group) campaignIfPreferred() {
 	}
 }
 
-// closeMachine stops Raft and the machine, then calls done on the loop.
-func (g *group) closeMachine(done func()) {
+// stopRaft belongs to transition.
+func (g *group) stopRaft() {
 	if g.isLeader() {
 		g.stopLeading()
 	}
@@ -183,22 +189,14 @@ func (g *group) closeMachine(done func()) {
 		g.leader = 0
 		g.reportLeader()
 	}
-	g.raft, g.recovery, g.damage, g.damageLevel, g.isOpenDeferred = nil, nil, nil, damageNone, false
-	g.closeApplier(done)
+	g.raft, g.recovery, g.checkpoints = nil, nil, checkpointState{}
 }
 
-// closeApplier closes the machine, then calls done on the loop.
-func (g *group) closeApplier(done func()) {
+// closeMachine belongs to transition. afterClose waits for its end.
+func (g *group) closeMachine() {
 	h, a := g.host, g.applier
-	g.applier, g.checkpoints, g.initialStateError = nil, checkpointState{}, nil
-	h.isStatusStale = true
-	if a == nil {
-		// An earlier call may still be closing the machine.
-		g.afterClose(done)
-		return
-	}
+	g.applier, g.checkpoints, g.closeCallbacks = nil, checkpointState{}, []func(){}
 	a.isStopped.Store(true)
-	g.closeCallbacks = []func(){done}
 	finish := func() {
 		h.inbox.addTask(func() {
 			callbacks := g.closeCallbacks
@@ -218,6 +216,7 @@ func (g *group) closeApplier(done func()) {
 	})
 }
 
+// afterClose calls done on the loop once no machine of the replica is closing.
 func (g *group) afterClose(done func()) {
 	if g.closeCallbacks == nil {
 		done()
@@ -228,9 +227,9 @@ func (g *group) afterClose(done func()) {
 
 // stop ends the replica's activity for good, then calls done on the loop.
 func (g *group) stop(done func()) {
-	g.isStopped = true
 	g.cancelIncomingSnapshot()
-	g.closeMachine(func() {
+	g.transition(eventStop, nil)
+	g.afterClose(func() {
 		g.applyQueue.Close()
 		done()
 	})
@@ -253,7 +252,7 @@ func (g *group) abandon(cause error) {
 }
 
 func (g *group) endReplica(isSetAside bool) {
-	if g.isStopped {
+	if g.phase == phaseStopped {
 		return
 	}
 	h := g.host

@@ -288,7 +288,7 @@ func (h *Host) handleInvite(m *message) {
 		// The bit keeps the ID apart from InitialID.
 		id := ID(h.options.NodeID)<<32 | ID(uint32(h.runtime.Random())|1<<31)
 		h.createReplica(m.group, descriptor{replica: id}, reply)
-	case g == nil || g.isOpening():
+	case g == nil || !g.phase.knowsConfiguration():
 	case g.origin == originNone && g.initial.index == 0:
 		g.election.silence = 0
 		reply(g)
@@ -369,7 +369,7 @@ func (g *group) advanceCommit(index uint64) {
 func (g *group) handleRemoval(settled configuration) {
 	known := g.getKnownConfiguration()
 	isNewer := settled.index > known.index || settled.index == known.index && !known.hasMember(g.replica)
-	if !g.isOpening() && known.index > 0 && isNewer && !settled.hasMember(g.replica) {
+	if g.phase.knowsConfiguration() && known.index > 0 && isNewer && !settled.hasMember(g.replica) {
 		g.remove()
 	}
 }

@@ -7,15 +7,13 @@ import (
 )
 
 // wireVersion is the first byte of every frame.
-const wireVersion = 1
+const wireVersion = 2
 
 // messageKind says which fields of a message are set, besides the group, the sender and the recipient.
 type messageKind byte
 
 const (
-	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index, and a MsgVoteResp
-	// repeats the LogTerm of its request. A heartbeat and its response carry the sender's damageLevel in LogTerm,
-	// and a heartbeat its replicatedIndex in Index. The response has the first and the last index of the sender's log in RejectHint and Commit.
+	// messageRaft: raft, and annotation if that isAnnotated.
 	messageRaft messageKind = iota + 1
 	// messageConfirm asks a voter whether term is still its term: term, number (the round).
 	messageConfirm
@@ -66,6 +64,7 @@ type message struct {
 	group         GroupID
 	from, to      ID
 	raft          *raftpb.Message
+	annotation    annotation
 	term, number  uint64
 	fenceTerm     uint64
 	committedTerm uint64
@@ -73,6 +72,33 @@ type message struct {
 	entry         entryID
 	configuration configuration
 	manifest      []byte
+}
+
+// annotation is what this package adds to a message of the Raft library.
+type annotation struct {
+	// damageLevel is the sender's, in a heartbeat and in its response.
+	damageLevel damageLevel
+	// replicatedIndex is that of the sender of a heartbeat.
+	replicatedIndex uint64
+	// appliedIndex, firstIndex and lastIndex describe the machine and the log of the sender of a heartbeat response.
+	appliedIndex, firstIndex, lastIndex uint64
+	// candidateLogTerm repeats, in a vote, the LogTerm of its request.
+	candidateLogTerm uint64
+}
+
+func isAnnotated(messageType raftpb.MessageType) bool {
+	return messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgHeartbeatResp || messageType == raftpb.MsgVoteResp
+}
+
+func appendAnnotation(buffer []byte, a annotation) []byte {
+	for _, value := range [...]uint64{uint64(a.damageLevel), a.replicatedIndex, a.appliedIndex, a.firstIndex, a.lastIndex, a.candidateLogTerm} {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func readAnnotation(reader *codec.Reader) annotation {
+	return annotation{damageLevel(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()}
 }
 
 // frameBuilder coalesces the messages for one node. It refers to large entry data instead of copying it.
@@ -102,7 +128,9 @@ func (b *frameBuilder) addMessage(m *message) {
 	b.buffer = codec.AppendUint(append(b.buffer, byte(m.kind)), uint64(m.group))
 	b.buffer = codec.AppendUint(codec.AppendUint(b.buffer, uint64(m.from)), uint64(m.to))
 	if m.kind.hasRaftMessage() {
-		b.addRaftMessage(m.raft)
+		if b.addRaftMessage(m.raft); isAnnotated(m.raft.GetType()) {
+			b.buffer = appendAnnotation(b.buffer, m.annotation)
+		}
 	} else {
 		b.buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(b.buffer, m.term), m.number), m.fenceTerm)
 		b.buffer = codec.AppendBool(codec.AppendUint(b.buffer, m.committedTerm), m.isTrusted)
@@ -158,7 +186,9 @@ func decodeFrame(frame []byte, visit func(message)) error {
 		m := message{kind: messageKind(reader.Byte()), group: GroupID(reader.Uint()), from: ID(reader.Uint()), to: ID(reader.Uint())}
 		if m.kind.hasRaftMessage() {
 			m.raft = readRaftMessage(&reader, m.from, m.to)
-			m.term = m.raft.GetTerm()
+			if m.term = m.raft.GetTerm(); isAnnotated(m.raft.GetType()) {
+				m.annotation = readAnnotation(&reader)
+			}
 		} else {
 			m.term, m.number, m.fenceTerm = reader.Uint(), reader.Uint(), reader.Uint()
 			m.committedTerm, m.isTrusted = reader.Uint(), reader.Bool()

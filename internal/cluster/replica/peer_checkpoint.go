@@ -20,7 +20,7 @@ func (g *group) lacksCheckpointMetadata() bool {
 }
 
 func (g *group) needsPeerCheckpoint() bool {
-	return g.raft == nil && g.lacksCheckpointMetadata() && (g.hasFailedMachine() || g.isOpenBlocked())
+	return g.lacksCheckpointMetadata() && (g.phase == phaseAwaitingCheckpoint || g.isOpenBlocked())
 }
 
 // queryCheckpoint asks the replica on node, whatever its ID is.
@@ -72,7 +72,7 @@ func (g *group) handleMessageBeforeStart(m *message) {
 
 // handleCheckpointQuery answers with the committed entry that is nearest to the requested index.
 func (g *group) handleCheckpointQuery(m *message) {
-	if g.processReady(); g.raft == nil || g.configuration.index == 0 {
+	if g.processReady(); !g.phase.runsRaft() || g.configuration.index == 0 {
 		return
 	}
 	index := min(max(m.number, g.log.base.index), g.getLastProvenIndex(m.entry))
@@ -94,17 +94,17 @@ func (g *group) startFromPeerCheckpoint(committed entryID, members configuration
 	case committed.index < g.checkpointIndex:
 		// The changes of the configuration between the peer's entry and the local log are unknown.
 		return
-	case g.hasFailedMachine():
+	case g.phase.hasLostMachine():
 		g.skipToCommittedEntry(committed, members)
 	default:
 		return
 	}
 	switch {
-	case err == nil && g.hasFailedMachine():
+	case err == nil && g.phase.hasLostMachine():
 		g.startRaft(committed, members)
 	case err == nil:
 		g.deferOpen(committed, members)
-	case g.hasFailedMachine():
+	case g.phase.hasLostMachine():
 		// The log contradicts the checkpoint.
 		g.abandon(err)
 	}

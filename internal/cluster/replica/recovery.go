@@ -129,7 +129,7 @@ func (g *group) endSuspicion() {
 	g.isSuspect, g.recovery = false, nil
 	g.host.isStatusStale = true
 	g.write(func([]wal.Location) {
-		if g.raft != nil {
+		if g.phase.runsRaft() {
 			// The fence has deposed any leader, and the preferred one may be below its floor.
 			g.election.silence, g.election.lossHintExpiry = 0, g.host.now+g.host.tuning.MinElectionTimeout
 			g.campaignIfPreferred()

@@ -106,7 +106,7 @@ func (g *group) getMember(id ID) *member {
 }
 
 // observeFollower notes a response that a follower sent to this leader.
-func (g *group) observeFollower(response *raftpb.Message) {
+func (g *group) observeFollower(response *raftpb.Message, note annotation) {
 	m := g.getMember(ID(response.GetFrom()))
 	if m == nil || !g.isLeader() || response.GetTerm() != g.hardState.term {
 		return
@@ -123,9 +123,9 @@ func (g *group) observeFollower(response *raftpb.Message) {
 		g.fetchReleasedEntries(m, response.GetIndex())
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
-		g.observeDamageLevel(response)
-		m.firstIndex, m.lastIndex = response.GetRejectHint(), response.GetCommit()
-		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
+		g.observeDamageLevel(response, note.damageLevel)
+		m.firstIndex, m.lastIndex = note.firstIndex, note.lastIndex
+		m.appliedIndex = max(m.appliedIndex, note.appliedIndex)
 		if m.appliedIndex >= m.targetIndex {
 			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0
 			m.isCatchingUpFromSnapshot = m.isCatchingUpFromSnapshot && !m.isCaughtUp()

@@ -33,7 +33,7 @@ type incomingSnapshot struct {
 }
 
 func (g *group) handleSnapshotOffer(m *message) {
-	if g.processReady(); m.term != g.hardState.term || g.isLeader() || g.isOpenDeferred {
+	if g.processReady(); m.term != g.hardState.term || g.isLeader() || g.phase == phaseDeferred {
 		return
 	}
 	if g.incoming != nil && g.incoming.transferID != m.number {
@@ -153,7 +153,7 @@ func (g *group) hasCompleteSnapshot() bool { return g.incoming != nil && g.incom
 // canSwitchDirectory reports whether Raft runs and waits for no write.
 func (g *group) canSwitchDirectory() bool {
 	g.processReady()
-	return g.raft != nil && g.pendingWriteCount == 0
+	return g.phase.runsRaft() && g.pendingWriteCount == 0
 }
 
 // switchDirectory reopens the replica on another directory, which holds checkpoint, and calls done once that is durable.
@@ -176,7 +176,7 @@ func (g *group) switchDirectory(directoryID uint64, checkpoint Checkpoint, keeps
 		g.afterClose(g.open)
 		done()
 	}, records...)
-	g.closeMachine(func() {})
+	g.transition(eventClose, nil)
 }
 
 // download writes a snapshot's stream into its files. It belongs to the host's fileQueue.

@@ -88,7 +88,7 @@ func (g *group) handleSpaceShortage(shortage spaceShortage) {
 	switch {
 	case h.setAsideGroups[g.id]:
 		g.deleteSetAsideDirectoriesEarly()
-	case g.damageLevel == damageLatent && shortage.fitsInstead:
+	case g.getDamageLevel() == damageLatent && shortage.fitsInstead:
 		// The next offer deletes its files.
 		g.failMachine(errors.Join(g.damage, shortage))
 	case g.canDeleteDamagedFiles():
@@ -105,7 +105,7 @@ func (g *group) handleSpaceShortage(shortage spaceShortage) {
 }
 
 func (g *group) canDeleteDamagedFiles() bool {
-	return g.hasFailedMachine() && g.closeCallbacks == nil && g.deletedDirectory != g.getDirectory()
+	return g.phase.hasLostMachine() && g.closeCallbacks == nil && g.deletedDirectory != g.getDirectory()
 }
 
 func (g *group) isWaitingToRetrySnapshot() bool {
@@ -122,7 +122,7 @@ func (g *group) forgetRefusedSnapshot() {
 // freeReplacedSpace deletes the files that were set aside, if their replacement is open and the disk is full. The
 // replacement would otherwise accept no entry, and so never become the voter for which they wait.
 func (g *group) freeReplacedSpace() {
-	if h := g.host; h.disk.isFull && h.setAsideGroups[g.id] && g.raft != nil && g.applier != nil {
+	if h := g.host; h.disk.isFull && h.setAsideGroups[g.id] && g.phase == phaseRunning {
 		g.deleteSetAsideDirectoriesEarly()
 	}
 }

@@ -133,16 +133,17 @@ func (h *Host) publishStatus() {
 	h.isStatusStale = false
 }
 
+// getState summarizes the phase, the suspicion and the role.
 func (g *group) getState() State {
 	switch {
-	case g.raft == nil || g.isOpenDeferred && !g.isSuspect:
-		return StateOpening
-	case g.isSuspect:
+	case g.isSuspect && g.phase.runsRaft():
 		return StateSuspect
-	case g.hasFailedMachine():
+	case g.phase == phaseFailed:
 		return StateFailed
-	case g.origin == originNone:
+	case g.phase == phaseEmpty:
 		return StateEmpty
+	case g.phase != phaseRunning:
+		return StateOpening
 	case g.role == raft.StateLeader:
 		return StateLeader
 	case g.role == raft.StateFollower:
@@ -166,11 +167,11 @@ func (g *group) getStatus() GroupStatus {
 		ConfigurationIndex: g.configuration.index,
 		Members:            make([]MemberStatus, len(g.members)),
 		AwaitedProbes:      g.getAwaitedVoters(),
-		IsDamaged:          g.damage != nil && !g.isOpenDeferred,
+		IsDamaged:          g.needsRebuild(),
 		Damage:             g.damage,
-		LacksInitialState:  g.initialStateError != nil || g.hasNeverHadState() && errors.Is(g.damage, ErrInitialStateUnavailable),
+		LacksInitialState:  g.phase == phaseAwaitingPeer || g.hasNeverHadState() && errors.Is(g.damage, ErrInitialStateUnavailable),
 		LacksSpace:         g.refused.isCurrent(g.host),
-		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
+		IsBelowFloor:       g.phase.runsRaft() && g.lastEntry.isBefore(g.floor),
 	}
 	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index
 	for index, m := range g.members {
