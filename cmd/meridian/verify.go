@@ -91,7 +91,7 @@ func printVerification(output io.Writer, report *checker.Report) {
 	if report.BeforeUpgradeCount > 0 {
 		fmt.Fprintf(output, "before upgrade    %d (the first release's rules also pass; see --never-upgraded)\n", report.BeforeUpgradeCount)
 	}
-	fmt.Fprintf(output, "reads             %d\nrejections        %d\n", report.ReadCount, report.RejectionCount)
+	fmt.Fprintf(output, "reads             %d\nrejections        %d\nnotifications     %d\n", report.ReadCount, report.RejectionCount, report.NotificationCount)
 	fmt.Fprintf(output, "unknown outcomes  %d (%d committed)\n", report.UnknownCount, report.UnknownCommittedCount)
 	fmt.Fprintf(output, "violations        %d\n", report.ViolationCount)
 }

@@ -19,6 +19,8 @@ type recordFile struct {
 	data []byte
 	// frames holds the blocks of a compressed file, once visitEvents has run.
 	frames [][]byte
+	// batches holds the events with notifications, in order, once joinEvents has run.
+	batches []eventAddress
 }
 
 // eventAddress locates an event: the index of its file, above its offset.
@@ -34,14 +36,15 @@ const (
 
 // The field numbers that are read without decoding the whole message.
 const (
-	eventCallIDField       = 1
-	eventTimeField         = 2
-	eventRequestField      = 3
-	eventResponseField     = 4
-	eventAttemptCountField = 5
-	responseErrorField     = 2
-	responseTimestampField = 3
-	errorCodeField         = 1
+	eventCallIDField        = 1
+	eventTimeField          = 2
+	eventRequestField       = 3
+	eventResponseField      = 4
+	eventAttemptCountField  = 5
+	eventNotificationsField = 7
+	responseErrorField      = 2
+	responseTimestampField  = 3
+	errorCodeField          = 1
 )
 
 // mapFiles maps the files into memory, so that they occupy the page cache and not the heap.
@@ -90,10 +93,10 @@ func (f *recordFile) appendEvent(event *meridianv1.ClientEvent) error {
 	return err
 }
 
-// shallowMessage holds the top-level fields of a message whose numbers are below 6.
+// shallowMessage holds the top-level fields of a message whose numbers are below 8.
 type shallowMessage struct {
-	integers [6]uint64
-	messages [6][]byte
+	integers [8]uint64
+	messages [8][]byte
 }
 
 func (m *shallowMessage) parse(data []byte) (isValid bool) {
@@ -147,7 +150,7 @@ func visitPlainEvents(data []byte, baseOffset int, visit eventVisitor) error {
 	for offset := 0; offset < tail; {
 		encoded, length := protowire.ConsumeBytes(data[offset:])
 		isValid := length > 0 && event.parse(encoded) &&
-			(event.messages[eventRequestField] == nil) != (event.messages[eventResponseField] == nil)
+			((event.messages[eventRequestField] == nil) != (event.messages[eventResponseField] == nil) || event.messages[eventNotificationsField] != nil)
 		if length < 0 && offset > 0 {
 			break
 		}
@@ -175,6 +178,8 @@ func (f *recordFile) joinEvents(fileIndex int) ([][]call, error) {
 		callID, eventTime := event.integers[eventCallIDField], int64(event.integers[eventTimeField])
 		openCall, isOpen := openCalls[callID]
 		switch isRequest := event.messages[eventRequestField] != nil; {
+		case event.messages[eventNotificationsField] != nil:
+			f.batches = append(f.batches, address)
 		case isRequest && !isOpen:
 			if len(chunks) == 0 || len(chunks[len(chunks)-1]) == chunkLength {
 				chunks = append(chunks, make([]call, 0, chunkLength))

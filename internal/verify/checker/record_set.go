@@ -26,6 +26,7 @@ const (
 	callListHistory
 	callSession
 	callRenewal
+	callSubscribe
 )
 
 // call is one request and its final response. It has no pointers, so the garbage collector skips the
@@ -179,6 +180,8 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		c.kind = callSession
 	case *meridianv1.Request_RenewSession:
 		c.kind = callRenewal
+	case *meridianv1.Request_Subscribe:
+		c.kind = callSubscribe
 	}
 	c.isProvisional = (c.isClosed() || c.kind == callGetTransaction) && r.getClosure(c).GetSessionsOnly()
 	return nil

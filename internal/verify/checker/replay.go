@@ -97,6 +97,8 @@ type replay struct {
 	group      sync.WaitGroup
 	preparers  []*preparer
 	partitions []*partition
+	// notifications is nil if the records have no subscription.
+	notifications *notificationModel
 }
 
 func (v *verification) startReplay() *replay {
@@ -114,6 +116,9 @@ func (v *verification) startReplay() *replay {
 		r.startConsumer(func(b *batch) { partition.runTasks(b.tasks[index]) })
 	}
 	r.startConsumer(newTimeline(v).addBatch)
+	if r.notifications = v.indexNotifications(); r.notifications != nil {
+		r.startConsumer(r.notifications.addBatch)
+	}
 	return r
 }
 
@@ -253,6 +258,9 @@ func (v *verification) checkCalls(r *replay) {
 	v.checkIdentifiers(r.preparers)
 	r.checkFrozenOrders()
 	r.checkTickets()
+	if r.notifications != nil {
+		r.notifications.finish()
+	}
 	v.checkTransactionLookups()
 	v.checkSessionExpiries(r.partitions[0].locations)
 	runTasks(v.parallelism, len(v.requests.partitions), func(_, index int) {

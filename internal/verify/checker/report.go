@@ -27,6 +27,7 @@ const (
 	PromiseFreeze          Promise = "freeze"
 	PromiseClosure         Promise = "closure"
 	PromiseTickets         Promise = "tickets"
+	PromiseNotifications   Promise = "notifications"
 )
 
 const (
@@ -62,6 +63,7 @@ type Report struct {
 	BeforeUpgradeCount int `json:"before_upgrade_count"`
 	ReadCount          int `json:"read_count"`
 	RejectionCount     int `json:"rejection_count"`
+	NotificationCount  int `json:"notification_count"`
 	// UnknownCount is the number of requests whose outcome no client learned, and UnknownCommittedCount
 	// the number of those that are in the history.
 	UnknownCount          int `json:"unknown_count"`
@@ -78,6 +80,7 @@ type Report struct {
 type reporter struct {
 	transactionCount, executedCount, unrecordedCount atomic.Int64
 	readCount, rejectionCount, beforeUpgradeCount    atomic.Int64
+	notificationCount                                atomic.Int64
 	unknownCount, unknownCommittedCount              atomic.Int64
 
 	mutex      sync.Mutex
@@ -117,6 +120,7 @@ func (r *reporter) buildReport() *Report {
 		BeforeUpgradeCount:    int(r.beforeUpgradeCount.Load()),
 		ReadCount:             int(r.readCount.Load()),
 		RejectionCount:        int(r.rejectionCount.Load()),
+		NotificationCount:     int(r.notificationCount.Load()),
 		UnknownCount:          int(r.unknownCount.Load()),
 		UnknownCommittedCount: int(r.unknownCommittedCount.Load()),
 		CountsByPromise:       r.counts,
