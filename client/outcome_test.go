@@ -58,9 +58,13 @@ func TestClosureOfAnInstanceRejectsOnlyItsOwnActions(t *testing.T) {
 }
 
 func startOpenSession(ctx context.Context, ledger *client.Client) chan error {
+	return startOpenSessionWithOptions(ctx, ledger, client.SessionOptions{Location: 9, Timeout: time.Hour})
+}
+
+func startOpenSessionWithOptions(ctx context.Context, ledger *client.Client, options client.SessionOptions) chan error {
 	errs := make(chan error, 1)
 	go func() {
-		_, err := ledger.OpenSession(ctx, client.SessionOptions{Location: 9, Timeout: time.Hour})
+		_, err := ledger.OpenSession(ctx, options)
 		errs <- err
 	}()
 	return errs
@@ -110,10 +114,67 @@ func expectResolutionFirst(t *testing.T, node *gatewaytest.Node, start func(cont
 	}
 }
 
-func TestUnknownOpenSessionIsResolvedBeforeTheNext(t *testing.T) {
+func TestUnknownOpenSessionIsResolvedBeforeOneWithAPartialFence(t *testing.T) {
 	cluster := startCluster(t, 1)
 	ledger := cluster.Dial(client.Options{})
-	expectResolutionFirst(t, cluster.Nodes[0], func(ctx context.Context) chan error { return startOpenSession(ctx, ledger) })
+	expectResolutionFirst(t, cluster.Nodes[0], func(ctx context.Context) chan error {
+		return startOpenSessionWithOptions(ctx, ledger, client.SessionOptions{Location: 9, Timeout: time.Hour, AcceptPartialFence: true})
+	})
+}
+
+func TestUnknownOpenSessionIsContinuedByTheNext(t *testing.T) {
+	for _, code := range []meridianv1.Code{
+		meridianv1.Code_CODE_OK, meridianv1.Code_CODE_REQUEST_ID_CONFLICT, meridianv1.Code_CODE_SESSION_REVOKED, meridianv1.Code_CODE_REQUEST_CLOSED,
+	} {
+		cluster := startCluster(t, 1)
+		node, ledger := cluster.Nodes[0], cluster.Dial(client.Options{})
+		requestIDs := map[command.RequestID]bool{}
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			errs := startOpenSession(ctx, ledger)
+			requestIDs[node.ReceiveCall().Command.RequestID] = true
+			if cancel(); !errors.Is(gatewaytest.Receive(t, errs), client.ErrOutcomeUnknown) {
+				t.Fatal("the cancelled call has a known outcome")
+			}
+		}
+		errs := startOpenSession(t.Context(), ledger)
+		call := node.ReceiveCall()
+		if len(requestIDs) != 1 || !requestIDs[call.Command.RequestID] || call.Command.Type != command.TypeOpenSession {
+			t.Fatalf("command %+v after the request IDs %v, expected a repeat of one open", call.Command, requestIDs)
+		}
+		if code != meridianv1.Code_CODE_OK {
+			call.Reject(code)
+			if call = node.ReceiveCall(); requestIDs[call.Command.RequestID] || call.Command.Type != command.TypeOpenSession {
+				t.Fatalf("command %+v after %v, expected a new open", call.Command, code)
+			}
+		}
+		call.Answer(&meridianv1.Response{})
+		if err := gatewaytest.Receive(t, errs); err != nil {
+			t.Fatalf("%v: %v", code, err)
+		}
+	}
+}
+
+func TestSessionWithARefusedRenewalSendsNothingAfterOnRevoked(t *testing.T) {
+	cluster, revocations := startCluster(t, 1), make(chan error, 1)
+	session := openSession(t, cluster, client.SessionOptions{Location: 9, Timeout: 200 * time.Millisecond, OnRevoked: func(err error) { revocations <- err }})
+	results := gatewaytest.Submit(t, session, newLoot(1))
+	for isSent := false; session.Err() == nil; {
+		select {
+		case call := <-cluster.Nodes[0].Calls:
+			if isSent = isSent || call.Command.Type.IsAction(); isSent && call.Command.Type == command.TypeRenewSession {
+				call.Reject(meridianv1.Code_CODE_UNAUTHENTICATED)
+			}
+		case <-time.After(time.Millisecond):
+		}
+	}
+	if err := gatewaytest.Receive(t, revocations); !errors.Is(err, client.ErrRenewalRefused) || client.GetCode(err) != meridianv1.Code_CODE_UNAUTHENTICATED {
+		t.Fatalf("OnRevoked(%v), expected ErrRenewalRefused with CODE_UNAUTHENTICATED", err)
+	}
+	results.Expect(t, client.OutcomeUnknown, meridianv1.Code_CODE_UNAUTHENTICATED)
+	if _, err := session.Call(t.Context(), newLoot(1)); !errors.Is(err, client.ErrRenewalRefused) {
+		t.Fatalf("error %v, expected ErrRenewalRefused", err)
+	}
 }
 
 func TestUnknownCheckoutIsResolvedBeforeTheNext(t *testing.T) {

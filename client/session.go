@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -25,11 +26,17 @@ type SessionOptions struct {
 	Location uint64
 	// Timeout is how long the session survives without a renewal. The default is 10 s.
 	Timeout time.Duration
+	// AcceptPartialFence lets OpenSession succeed while a shard is down, although the location's earlier sessions may
+	// still commit there. UnconfirmedShards names such shards. A checkout always fences its own account.
+	AcceptPartialFence bool
 	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, before the action's
 	// handler and under the same rules. The instance must stop using the account's items.
 	OnLeaseLost func(lease *meridianv1.Lease)
-	// OnRevoked runs once, on its own goroutine, when the session has expired, was replaced or was closed
-	// by someone else, or when its credential is refused. All its leases are lost.
+	// OnRevoked runs once, on its own goroutine, when the instance must stop using the session.
+	//
+	// With code 301 the session has expired, was replaced or was closed by someone else, and no shard can commit under it.
+	// With ErrRenewalRefused its credential was refused. The Session then sends nothing more, but its leases are
+	// not lost until it expires or is replaced, and an action with an unknown outcome may still commit.
 	OnRevoked func(err error)
 }
 
@@ -49,6 +56,8 @@ type Session struct {
 	failedRenewalCount uint
 	// unknownCheckouts is keyed by account.
 	unknownCheckouts unknownRequests
+	// isRenewalRefused is set before OnRevoked gets ErrRenewalRefused.
+	isRenewalRefused atomic.Bool
 
 	mutex   sync.Mutex
 	err     error
@@ -60,21 +69,23 @@ type Session struct {
 // ErrSessionClosed is the Err of a session after Close.
 var ErrSessionClosed = errors.New("session is closed")
 
-// OpenSession starts the location's next incarnation, which revokes the leases of the earlier ones.
+// ErrRenewalRefused is wrapped by the Err of a session whose credential was refused. Its Submit and Call return it.
+var ErrRenewalRefused = errors.New("the session cannot be renewed, and keeps its leases until it expires or is replaced")
+
+// OpenSession starts the location's next incarnation, and returns once the earlier ones can commit on no shard.
+// Unless they are already fenced, that needs every shard, or SessionOptions.AcceptPartialFence.
 //
-// After an unknown outcome it may be called again: it first resolves the earlier call, so that a delayed copy cannot
-// revoke the new session. An unknown outcome with code 301 means that the session opened, and has since ended.
+// After an unknown outcome it may be called again. It then continues the earlier call, whose delayed copies therefore
+// cannot revoke the result. An unknown outcome with code 301 means that the session opened, and has since ended.
 func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Session, error) {
 	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
 		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
 	}
-	if err := c.unknownOpens.resolveRequests(ctx, c, options.Location); err != nil {
-		return nil, err
+	response, err := c.continueOpen(ctx, options)
+	if response == nil && err == nil {
+		response, err = c.sendOpen(ctx, options, nil)
 	}
-	opening := &meridianv1.OpenSession{Location: options.Location, TimeoutMs: uint32(options.Timeout.Milliseconds())}
-	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: opening}})
 	if err != nil {
-		c.unknownOpens.addIfUnknown(options.Location, opening.RequestId, err)
 		return nil, err
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
@@ -87,6 +98,7 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 func (s *Session) ID() *meridianv1.Session { return s.result.GetSession() }
 
 // UnconfirmedShards returns the shards that had not revoked the earlier incarnations when the session opened.
+// It is empty without SessionOptions.AcceptPartialFence.
 func (s *Session) UnconfirmedShards() []uint32 { return s.result.GetUnconfirmedShards() }
 
 // Err returns nil while the session is live as far as the client knows, and otherwise why it ended.
@@ -98,12 +110,18 @@ func (s *Session) Err() error {
 
 // Submit is Client.Submit. It sets the session of an action.
 func (s *Session) Submit(request *meridianv1.Request, handler Handler) error {
+	if s.isRenewalRefused.Load() {
+		return ErrRenewalRefused
+	}
 	_, err := s.client.submitCall(s.bindRequest(request), handler, s, !s.client.options.ManualFlush)
 	return err
 }
 
 // Call is Client.Call. It sets the session of an action.
 func (s *Session) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	if s.isRenewalRefused.Load() {
+		return nil, ErrRenewalRefused
+	}
 	return s.client.awaitCall(ctx, s.bindRequest(request), s)
 }
 
@@ -157,6 +175,14 @@ func (s *Session) reportRevocation(cause error) {
 	}
 }
 
+// abandonSession handles a refusal of a renewal that does not show the session's end. It stops the session's calls,
+// so that OnRevoked precedes none of their attempts. It must not run in a handler.
+func (s *Session) abandonSession(refusal error) {
+	s.isRenewalRefused.Store(true)
+	s.client.failCalls(meridianv1.Code_CODE_UNAUTHENTICATED, refusal.Error(), func(pending *call) bool { return pending.session == s })
+	s.reportRevocation(fmt.Errorf("%w: %w", ErrRenewalRefused, refusal))
+}
+
 func (s *Session) scheduleRenewal() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -182,8 +208,10 @@ func (s *Session) renewSession() {
 
 func (s *Session) handleRenewal(result Result) {
 	switch {
-	case result.Outcome == OutcomeRejected:
+	case result.Code == meridianv1.Code_CODE_SESSION_REVOKED:
 		s.reportRevocation(result.Err())
+	case result.Outcome == OutcomeRejected:
+		go s.abandonSession(result.Clone().Err())
 	case result.Outcome == OutcomeUnknown && s.Err() == nil:
 		// A node that reaches other shards, but not this session's, is never suspected. The shard may also have no
 		// majority, so the intervals between changes of the node double.

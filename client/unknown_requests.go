@@ -15,9 +15,12 @@ type unknownRequests struct {
 }
 
 func (u *unknownRequests) addIfUnknown(actor uint64, requestID []byte, err error) {
-	if !errors.Is(err, ErrOutcomeUnknown) {
-		return
+	if errors.Is(err, ErrOutcomeUnknown) {
+		u.addRequest(actor, requestID)
 	}
+}
+
+func (u *unknownRequests) addRequest(actor uint64, requestID []byte) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.requestIDs == nil {
@@ -27,6 +30,24 @@ func (u *unknownRequests) addIfUnknown(actor uint64, requestID []byte, err error
 		u.requestIDs[actor] = map[string]bool{}
 	}
 	u.requestIDs[actor][string(requestID)] = true
+}
+
+// takeRequest removes and returns one of the IDs of actor, or nil.
+func (u *unknownRequests) takeRequest(actor uint64) []byte {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for requestID := range u.requestIDs[actor] {
+		u.removeRequest(actor, requestID)
+		return []byte(requestID)
+	}
+	return nil
+}
+
+// removeRequest requires the mutex.
+func (u *unknownRequests) removeRequest(actor uint64, requestID string) {
+	if delete(u.requestIDs[actor], requestID); len(u.requestIDs[actor]) == 0 {
+		delete(u.requestIDs, actor)
+	}
 }
 
 // resolveRequests returns nil once no copy of the requests of actor can take effect any more.
@@ -39,9 +60,7 @@ func (u *unknownRequests) resolveRequests(ctx context.Context, resolver *Client,
 			return err
 		}
 		u.mutex.Lock()
-		if delete(u.requestIDs[actor], requestID); len(u.requestIDs[actor]) == 0 {
-			delete(u.requestIDs, actor)
-		}
+		u.removeRequest(actor, requestID)
 		u.mutex.Unlock()
 	}
 	return nil

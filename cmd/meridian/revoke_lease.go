@@ -97,7 +97,8 @@ const sessionCloseTimeout = 2 * time.Second
 // replaceAndReleaseLease takes over the lease under a session of the reserved location, which only operators may open.
 // If the process dies in between, that session expires, which also ends the lease.
 func replaceAndReleaseLease(ctx context.Context, ledger *client.Client, account, epoch uint64) error {
-	session, err := ledger.OpenSession(ctx, client.SessionOptions{Location: command.ReservedAccount})
+	// The checkout fences the account, so the command needs no shard but the account's and the location's.
+	session, err := ledger.OpenSession(ctx, client.SessionOptions{Location: command.ReservedAccount, AcceptPartialFence: true})
 	if err != nil {
 		return err
 	}

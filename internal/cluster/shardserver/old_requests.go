@@ -21,8 +21,9 @@ type requestLookup struct {
 	call    routing.Call
 	command command.Command
 	barrier command.Barrier
-	// state is of the same instant as the history that the query reads.
-	state shard.RepeatState
+	// state and slotMap are of the same instant as the history that the query reads.
+	state   shard.RepeatState
+	slotMap *command.SlotMap
 }
 
 func (l *requestLookup) makeQuery() routing.Call {
@@ -53,8 +54,7 @@ func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
 func (s *Server) captureRepeatState(call routing.Call) {
 	if lookup, isLookup := call.Sink.(*requestLookup); isLookup {
 		if lookup.state = (shard.RepeatState{}); !s.lifecycle.isSealed && !s.lifecycle.isRestored {
-			lookup.state = s.shard.CaptureRepeatState(&lookup.command)
-			s.addUnknownShards(lookup.state.LiveSession)
+			lookup.state, lookup.slotMap = s.shard.CaptureRepeatState(&lookup.command), s.shard.SlotMap()
 		}
 	}
 }
@@ -76,6 +76,7 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		return
 	default:
 		response = l.state.MakeResponse(&l.command, records)
+		l.server.addUnknownShards(response.GetSession(), l.slotMap)
 	}
 	if response == nil {
 		l.server.submitCalls([]routing.Call{l.call})

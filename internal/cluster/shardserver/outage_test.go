@@ -80,7 +80,9 @@ func TestUnloggedReadIsServedWhileAnotherLeaseOfItsSessionAwaitsLostShard(t *tes
 	payment.GetAction().Session, payment.GetAction().Leases = session, []*meridianv1.Lease{{Account: payer, Epoch: 1}}
 	c.start(payment)
 	c.environment.RunFor(10 * commitDelay)
-	c.execute(newOpen())
+	replacement := newOpen()
+	replacement.GetOpenSession().AcceptPartialFence = true
+	c.execute(replacement)
 	read := newWalletRead(bystander)
 	read.GetRead().Accounts[0].Status = true
 	if call := c.waitForReply(c.start(read), time.Second); call.status != routing.StatusAnswered || call.response.Read.Accounts[0].Status.Session != nil {

@@ -104,7 +104,7 @@ type observer Server
 // Respond implements shard.Observer.
 func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
 	if call, found := o.waiters.remove(waiter); found {
-		(*Server)(o).addUnknownShards(response.Session)
+		(*Server)(o).addUnknownShards(response.Session, o.shard.SlotMap())
 		o.replies.addResponse(call, response)
 	}
 }

@@ -4,15 +4,16 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // addUnknownShards adds to the unconfirmed shards of result those that were split from them, as far as the node knows. The
 // shard learns of a split only from another shard's message, so that a consistent backup never has it without that split.
-func (s *Server) addUnknownShards(result *meridianv1.SessionResult) {
+func (s *Server) addUnknownShards(result *meridianv1.SessionResult, logged *command.SlotMap) {
 	if len(result.GetUnconfirmedShards()) == 0 {
 		return
 	}
-	logged, latest := s.shard.SlotMap(), s.options.Cluster.GetSlotMap()
+	latest := s.options.Cluster.GetSlotMap()
 	if latest.Version <= logged.Version {
 		return
 	}

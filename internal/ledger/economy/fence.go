@@ -206,9 +206,11 @@ func (e *Economy) ListOpenSessions() (sessions []command.Session) {
 	return sessions
 }
 
-// IsSessionKnown reports whether the opening or the revocation of session has reached the shard of the local account accountID.
-func (e *Economy) IsSessionKnown(session command.Session, accountID uint64) bool {
-	return e.findSession(session).getStatus(accountID) != sessionUnknown
+// DecidesCheckout reports whether this shard can decide a checkout of the local account accountID under session. It cannot
+// before the session has reached it nor, from command.EntryVersion5 on, after its revocation.
+func (e *Economy) DecidesCheckout(session command.Session, accountID uint64) bool {
+	status := e.findSession(session).getStatus(accountID)
+	return status != sessionUnknown && (status != sessionRevoked || e.entryVersion < command.EntryVersion5)
 }
 
 // GetRevokedIncarnation returns the highest incarnation of location whose revocation is complete, or 0.

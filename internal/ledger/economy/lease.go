@@ -14,6 +14,10 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 	var dependentAccountID uint64
 	if c.Type == command.TypeCheckout && v.economy.isLocal(c.Actor) {
 		if session = v.economy.findSession(c.Session); session.getStatus(c.Actor) == sessionRevoked {
+			if v.economy.entryVersion >= command.EntryVersion5 {
+				// Other shards may still commit under the session. The retry asks the location's shard.
+				return newSessionUnavailableError(c.Actor, c.Session, sessionRevoked)
+			}
 			return newAccountError(meridianv1.Code_CODE_SESSION_REVOKED, c.Actor,
 				"incarnation %d of location %d is revoked", c.Session.Incarnation, c.Session.Location)
 		}

@@ -153,7 +153,10 @@ func TestRevocationDrainsVotedPlans(t *testing.T) {
 				t.Fatalf("revoked %d, expected 1", revoked)
 			}
 			s.assertCode(meridianv1.Code_CODE_STALE_LEASE, loot)
-			s.assertCode(meridianv1.Code_CODE_SESSION_REVOKED, newCheckout(bob, firstSession, 0))
+			s.assertCode(meridianv1.Code_CODE_UNAVAILABLE, newCheckout(bob, firstSession, 0))
+			if s.DecidesCheckout(firstSession, bob) {
+				t.Fatal("the shard decides a checkout under a revoked session, expected the location's shard to refuse it")
+			}
 			s.mustRun(newCheckout(alice, nextSession, 0))
 		})
 	}

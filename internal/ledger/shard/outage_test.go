@@ -77,7 +77,7 @@ func TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly(t *testing.T) {
 		i.execute(i.newCheckout(bystander, i.session, 0))
 	}
 	i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), i.session, 1))
-	open := i.submit(i.newOpenSession(i.session.Location))
+	open := i.submit(acceptPartialFence(i.newOpenSession(i.session.Location)))
 	i.runWithout(2)
 	replacement := i.requireCode(open, meridianv1.Code_CODE_OK).Session.Session
 	i.shards[1].restart()
@@ -97,7 +97,7 @@ func TestLaterPartialRevocationRestoresNoLease(t *testing.T) {
 	i := newTestInstance(t)
 	first := i.session
 	i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), first, 1))
-	open := i.submit(i.newOpenSession(first.Location))
+	open := i.submit(acceptPartialFence(i.newOpenSession(first.Location)))
 	i.runWithout(2)
 	second, payer := i.requireCode(open, meridianv1.Code_CODE_OK).Session.Session, i.newAccount(1, 0)
 	i.requireCode(i.submit(i.newCheckout(payer, second, 0)), meridianv1.Code_CODE_OK)
@@ -107,10 +107,16 @@ func TestLaterPartialRevocationRestoresNoLease(t *testing.T) {
 	i.deliver(3, 1)
 	i.tick(1, 50)
 	neighbor := findAccountInSlotOf(payer)
-	i.requireCode(i.submit(i.newCheckout(neighbor, first, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
+	isRevoked := func(session *meridianv1.Session) bool {
+		return !i.shards[1].economy.DecidesCheckout(command.Session{Location: session.Location, Incarnation: session.Incarnation}, neighbor)
+	}
+	if !isRevoked(first) || isRevoked(second) {
+		t.Fatalf("revocations %t and %t in the payer's slot, expected only that of the first incarnation", isRevoked(first), isRevoked(second))
+	}
 	i.requireCode(i.submit(i.newCheckout(neighbor, second, 0)), meridianv1.Code_CODE_UNAVAILABLE)
-	i.runWithout(2)
-	i.requireCode(i.submit(i.newCheckout(neighbor, second, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
+	if i.runWithout(2); !isRevoked(second) {
+		t.Fatal("the second incarnation is not revoked in the payer's slot after its transaction was decided")
+	}
 }
 
 func findAccountInSlotOf(account uint64) uint64 {

@@ -28,7 +28,7 @@ func (s *Shard) handlePrepare(kind messageType, transactionID uint64, reader *co
 	}
 	if f.command.Type == command.TypeCheckout {
 		// A checkout has one account, so it comes only from startUnknownCheckout.
-		s.sendRefusal(transactionID, s.newUnknownSessionError(f.command.Session))
+		s.sendRefusal(transactionID, s.refuseCheckout(&f.command))
 		s.freeFragment(f)
 		return
 	}

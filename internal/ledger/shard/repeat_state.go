@@ -10,11 +10,11 @@ import (
 // RepeatState is a copy of the state on which the response to a repeated OpenSession or freeze depends, besides
 // its records. With the zero value, those repeats must be executed.
 type RepeatState struct {
-	// isFreezeSettled and isSessionSettled are true if the execution of such a repeat would respond at once.
+	// isFreezeSettled and isSessionSettled are true if the response to such a repeat needs neither a change nor a short wait.
 	isFreezeSettled, isSessionSettled bool
 	timestamp                         int64
-	// LiveSession is nil unless the actor is a location with a live session.
-	LiveSession *meridianv1.SessionResult
+	// session is nil unless the actor is a location in the sessionTable.
+	session *session
 }
 
 // CaptureRepeatState returns the present RepeatState for c. It does not change the shard.
@@ -23,19 +23,20 @@ func (s *Shard) CaptureRepeatState(c *command.Command) RepeatState {
 	switch {
 	case s.attempts.Get(getRequestKey(c)) != nil:
 	case c.Type == command.TypeOpenSession:
-		state := s.sessions.byLocation[c.Actor]
-		if state != nil && state.isLive(state.opened) {
-			captured.LiveSession = state.makeResult(c.Actor, state.opened)
+		captured.isSessionSettled = true
+		if state := s.sessions.byLocation[c.Actor]; state != nil {
+			copied := *state
+			copied.unconfirmed, copied.waiters = slices.Clone(state.unconfirmed), nil
+			captured.session, captured.isSessionSettled = &copied, !s.isAwaitingConfirmations(state) && !(state.isOpening && c.Flag)
 		}
-		captured.isSessionSettled = captured.LiveSession == nil || !s.isAwaitingConfirmations(state)
 	default:
 		captured.isFreezeSettled = s.freezeJobs.byKey[getCancellationKey(c.Actor)] == nil
 	}
 	return captured
 }
 
-// MakeResponse returns what the execution of c would have responded when r was captured, given the records that its
-// request ID had at that instant, the latest first. It returns nil if c must be executed.
+// MakeResponse returns the response to c at the instant when r was captured, given the records that its
+// request ID had then, the latest first. It returns nil if c must be executed.
 func (r RepeatState) MakeResponse(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.Response {
 	isOpen := c.Type == command.TypeOpenSession
 	if isOpen && !r.isSessionSettled || !isOpen && !r.isFreezeSettled && slices.ContainsFunc(records, IsFreezeRecord) {
@@ -45,8 +46,5 @@ func (r RepeatState) MakeResponse(c *command.Command, records []*meridianv1.Tran
 	if !isOpen || stored == nil || stored.Error != nil {
 		return stored
 	}
-	if incarnation := stored.Action.GetEpoch(); r.LiveSession == nil || r.LiveSession.Session.Incarnation != incarnation {
-		return &meridianv1.Response{Timestamp: r.timestamp, Error: newRevokedError(c.Actor, incarnation)}
-	}
-	return &meridianv1.Response{Timestamp: r.timestamp, Session: r.LiveSession}
+	return r.session.makeResponse(makeSessionCall(c, stored.Action.GetEpoch()), r.timestamp)
 }

@@ -46,7 +46,7 @@ func TestCloseSessionWithoutIncarnationRevokesNothing(t *testing.T) {
 	i.execute(newRenewal(i.session))
 	i.entryVersion = command.EntryVersion3
 	i.submitCommand(compiled)
-	i.requireCode(i.submit(newRenewal(i.session)), meridianv1.Code_CODE_SESSION_REVOKED)
+	i.requireFinalCode(newRenewal(i.session), meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 // The first tick after a renewal may count 250 ms that passed before it.
@@ -60,7 +60,7 @@ func TestSessionOutlivesTheTickThatBeganBeforeItsRenewal(t *testing.T) {
 		c.execute(newRenewal(session))
 	}
 	c.tick(1, longestTickMs+timeoutMs)
-	c.requireCode(c.submit(newRenewal(session)), meridianv1.Code_CODE_SESSION_REVOKED)
+	c.requireFinalCode(newRenewal(session), meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 func TestSessionTimeoutIsAtMostAnHour(t *testing.T) {
@@ -78,7 +78,8 @@ func TestSessionTimeoutIsAtMostAnHour(t *testing.T) {
 	c.entryVersion = EntryVersion
 	c.shards[1].applyEntry(c.shards[1].ApplyElection)
 	c.tick(1, hourMs+1000)
-	c.requireCode(c.submit(newRenewal(c.responses[opened].Session.Session)), meridianv1.Code_CODE_SESSION_REVOKED)
+	c.deliverAmong()
+	c.requireFinalCode(newRenewal(c.responses[opened].Session.Session), meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 func TestOpenSessionWithUsedRequestIDAndAnotherTimeoutConflicts(t *testing.T) {

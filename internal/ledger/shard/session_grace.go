@@ -33,7 +33,7 @@ func (state *session) getGraceEndMs() uint64 {
 
 // observeRenewal precedes the renewal of state.
 func (s *Shard) observeRenewal(state *session) {
-	if state.isOverdue(s.elapsedMs) {
+	if !state.isOpening && state.isOverdue(s.elapsedMs) {
 		s.sessionGrace.endMs = s.elapsedMs + lateRenewalGraceMs
 	}
 }
@@ -57,5 +57,5 @@ func (s *Shard) hasExpired(state *session) bool {
 	if s.sessionGrace.isApplying {
 		expiryMs = state.getGraceEndMs()
 	}
-	return state.isLive(state.opened) && s.elapsedMs >= expiryMs
+	return state.isLive(state.opened) && !state.isOpening && s.elapsedMs >= expiryMs
 }

@@ -26,6 +26,7 @@ type sessionTable struct {
 type sessionPhase uint8
 
 const (
+	// sessionEnded is also the phase of a session that is opening. Neither can expire.
 	sessionEnded sessionPhase = iota
 	sessionRenewed
 	// sessionOverdue means that half of the timeout has passed, in which an instance renews twice.
@@ -84,7 +85,7 @@ func (t *sessionTable) schedule(state *session, elapsedMs uint64) {
 	switch {
 	case state.isForgettable():
 		state.phase, state.dueMs = sessionEnded, 0
-	case !state.isLive(state.opened):
+	case !state.isLive(state.opened) || state.isOpening:
 		state.phase, state.dueMs = sessionEnded, math.MaxUint64
 	case state.isOverdue(elapsedMs):
 		state.phase, state.dueMs = sessionOverdue, state.expiryMs
@@ -142,6 +143,29 @@ func (t *sessionTable) read(reader *codec.Reader, elapsedMs uint64) {
 		for range reader.Count() {
 			state.unconfirmed = append(state.unconfirmed, command.ShardID(reader.Uint()))
 		}
+		t.schedule(state, elapsedMs)
+	}
+}
+
+// appendFenceProgress appends the fields that command.EntryVersion5 added, of the sessions that use them.
+func (t *sessionTable) appendFenceProgress(buffer []byte) []byte {
+	for _, location := range t.listLocations() {
+		if state := t.byLocation[location]; state.fenced != 0 || state.isOpening {
+			buffer = codec.AppendBool(appendUints(buffer, location, state.fenced), state.isOpening)
+		}
+	}
+	return buffer
+}
+
+// readFenceProgress follows read, and applies what appendFenceProgress wrote.
+func (t *sessionTable) readFenceProgress(reader *codec.Reader, elapsedMs uint64) {
+	for reader.Len() > 0 {
+		state := t.byLocation[reader.Uint()]
+		if state == nil {
+			reader.Fail()
+			return
+		}
+		state.fenced, state.isOpening = reader.Uint(), reader.Bool()
 		t.schedule(state, elapsedMs)
 	}
 }

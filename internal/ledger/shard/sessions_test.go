@@ -90,7 +90,8 @@ func TestCheckoutChecksItsSessionAtEvaluation(t *testing.T) {
 	i.submit(i.newOpenSession(i.session.Location))
 	i.deliverAmong(1, 3)
 	i.deliverAmong()
-	i.requireCode(checkout, meridianv1.Code_CODE_SESSION_REVOKED)
+	i.requireCode(checkout, meridianv1.Code_CODE_UNAVAILABLE)
+	i.requireFinalCode(i.newCheckout(newcomer, i.session, 0), meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 func TestDelayedOpenDoesNotReplaceLaterSession(t *testing.T) {
@@ -105,7 +106,7 @@ func TestDelayedOpenDoesNotReplaceLaterSession(t *testing.T) {
 
 func TestOpenSessionNamesTheShardsThatDidNotConfirm(t *testing.T) {
 	i := newTestInstance(t)
-	open := i.submit(i.newOpenSession(i.session.Location))
+	open := i.submit(acceptPartialFence(i.newOpenSession(i.session.Location)))
 	i.deliverAmong(1, 3)
 	i.tick(3, confirmationTimeoutMs)
 	if unconfirmed := i.requireCode(open, meridianv1.Code_CODE_OK).Session.UnconfirmedShards; !slices.Equal(unconfirmed, []uint32{2}) {
@@ -140,7 +141,7 @@ func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
 		}
 	}
 	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
-	i.requireCode(i.submit(i.newCheckout(i.other, i.session, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
+	i.requireFinalCode(i.newCheckout(i.other, i.session, 0), meridianv1.Code_CODE_SESSION_REVOKED)
 	i.execute(closeSession)
 	if next := i.execute(i.newOpenSession(i.session.Location)).Session.Session; next.Incarnation != i.session.Incarnation+1 {
 		t.Fatalf("incarnation %d after %d", next.Incarnation, i.session.Incarnation)

@@ -127,13 +127,14 @@ type Shard struct {
 	// settleAgain lists the destinations whose next settlement starts at the end of the entry.
 	settleAgain []command.ShardID
 	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
-	awaitsSettlements bool
-	split             *Split
-	sessions          sessionTable
-	sessionGrace      sessionGrace
-	fences            []pendingFence
-	freezeJobs        freezeJobs
-	partialMessages   partialMessages
+	awaitsSettlements  bool
+	split              *Split
+	sessions           sessionTable
+	sessionGrace       sessionGrace
+	fences             []pendingFence
+	freezeJobs         freezeJobs
+	partialMessages    partialMessages
+	revokedCredentials credentialSet
 	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
 	entryExpiryCount int
 	// isAnnounced is true once announceShard has run.
@@ -247,6 +248,8 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 		if waiter != 0 {
 			s.observer.Redirect(waiter)
 		}
+	case s.IsCredentialRevoked(c.CredentialID):
+		s.respondWithError(waiter, 0, NewRevokedCredentialError())
 	case c.Type.IsAction() && s.answerDuplicate(c, waiter):
 	case c.Type.IsAction() || c.Type == command.TypeRead || c.Barrier == command.BarrierAccount:
 		f.waiter = waiter

@@ -148,7 +148,7 @@ func (s *Shard) becomeChild() {
 	s.dropForeignSessions()
 	// Confirmations that were on their way to the parent will not reach the child, so it asks again.
 	for _, location := range s.sessions.listLocations() {
-		s.broadcastFence(location, s.sessions.byLocation[location])
+		s.broadcastFence(s.sessions.byLocation[location])
 	}
 }
 
@@ -176,7 +176,7 @@ func (s *Shard) adoptSlotMap(slotMap *command.SlotMap) {
 		}
 		for _, location := range s.sessions.listLocations() {
 			if s.slots.Contains(command.AccountSlot(location)) {
-				s.sendFence(shardRange.Shard, location, s.sessions.byLocation[location])
+				s.extendFence(shardRange.Shard, s.sessions.byLocation[location])
 			}
 		}
 	}

@@ -34,6 +34,16 @@ var stateSections = []stateSection{
 		read:   func(s *Shard, reader *codec.Reader) { s.partialMessages.read(reader) },
 	},
 	{tag: 3, append: (*Shard).appendUpgradeProgress, read: (*Shard).readUpgradeProgress},
+	{
+		tag:    10,
+		append: func(s *Shard, buffer []byte) []byte { return s.sessions.appendFenceProgress(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.sessions.readFenceProgress(reader, s.elapsedMs) },
+	},
+	{
+		tag:    11,
+		append: func(s *Shard, buffer []byte) []byte { return s.revokedCredentials.append(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.revokedCredentials.read(reader) },
+	},
 }
 
 func (s *Shard) appendSections(buffer []byte) []byte {
