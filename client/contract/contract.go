@@ -35,7 +35,7 @@ type Terms interface {
 	getKind() string
 }
 
-// Contract is an open contract, as it was read.
+// Contract is an open contract, as it was read. Every step follows the terms that Item stores, so Terms is only for display.
 type Contract[T Terms] struct {
 	Escrow Escrow
 	Item   *meridianv1.Item
@@ -53,6 +53,13 @@ func encodeTerms[T Terms](terms T) ([]byte, error) {
 	return json.Marshal(storedTerms[T]{terms.getKind(), terms})
 }
 
+// decodeTerms returns false unless item stores terms of the type T.
+func decodeTerms[T Terms](item *meridianv1.Item) (T, bool) {
+	var stored storedTerms[T]
+	isValid := json.Unmarshal(item.GetAttributes(), &stored) == nil && stored.Kind == stored.Terms.getKind()
+	return stored.Terms, isValid
+}
+
 // Read returns the contract contractID, which is the first created item of the transaction that offered it. It blocks.
 // To list an escrow's contracts, filter client.Client.ListItems by its ContractType.
 func Read[T Terms](ctx context.Context, ledger *client.Client, escrow Escrow, contractID uint64) (*Contract[T], error) {
@@ -60,13 +67,15 @@ func Read[T Terms](ctx context.Context, ledger *client.Client, escrow Escrow, co
 	if err != nil {
 		return nil, err
 	}
-	var stored storedTerms[T]
-	if len(view.Items) == 0 || view.Items[0].Type != escrow.ContractType ||
-		json.Unmarshal(view.Items[0].Attributes, &stored) != nil || stored.Kind != stored.Terms.getKind() {
-		return nil, fmt.Errorf("%w: item %d is no %s contract of account %d", ErrNotFound, contractID, stored.Terms.getKind(), escrow.Account)
+	open, isValid := &Contract[T]{Escrow: escrow}, false
+	if len(view.Items) > 0 && view.Items[0].Type == escrow.ContractType {
+		open.Item = view.Items[0]
+		open.Terms, isValid = decodeTerms[T](open.Item)
+	}
+	if !isValid {
+		return nil, fmt.Errorf("%w: item %d is no %s contract of account %d", ErrNotFound, contractID, open.Terms.getKind(), escrow.Account)
 	}
 	// If the contents change after the first read, the next step is rejected.
-	open := &Contract[T]{Escrow: escrow, Item: view.Items[0], Terms: stored.Terms}
 	for page, err := range ledger.ListItems(ctx, escrow.Account, client.ItemFilter{ContainerID: &contractID}) {
 		if err != nil {
 			return nil, err
@@ -96,9 +105,20 @@ func addGoods(transaction *client.Transaction, issuer uint64, goods []*meridianv
 	}
 }
 
+// getStoredTerms returns the terms of every step. If Item has none, beginStep makes the ledger refuse the step.
+func (c *Contract[T]) getStoredTerms() T {
+	terms, _ := decodeTerms[T](c.Item)
+	return terms
+}
+
 // beginStep starts a transaction that requires the contract unchanged.
 func (c *Contract[T]) beginStep(actor client.Party, step string) *client.Transaction {
-	return client.NewTransaction(actor, c.Terms.getKind()+"_"+step).DrawOn(c.Escrow.Account).RequireItemAndContents(c.Escrow.Account, c.Item)
+	transaction := client.NewTransaction(actor, c.Terms.getKind()+"_"+step).DrawOn(c.Escrow.Account).RequireItemAndContents(c.Escrow.Account, c.Item)
+	if _, isValid := decodeTerms[T](c.Item); !isValid {
+		// No item has the ID 0.
+		transaction.RequireItem(c.Escrow.Account, &meridianv1.Item{})
+	}
+	return transaction
 }
 
 // endContract makes transaction give the contents to recipient and burn the contract.

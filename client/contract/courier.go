@@ -68,7 +68,8 @@ func countAcceptanceOperations(goodsCount int, collateral int64) int {
 // splitContents returns the package and the goods of a contract that has not been accepted, or nil.
 func splitContents(open *Contract[Courier]) (emptyPackage *meridianv1.Item, goods []*meridianv1.Item) {
 	// The goods have changed accounts, so only the package has version 1.
-	index := slices.IndexFunc(open.Contents, func(item *meridianv1.Item) bool { return item.Version == 1 && item.Type == open.Terms.PackageType })
+	packageType := open.getStoredTerms().PackageType
+	index := slices.IndexFunc(open.Contents, func(item *meridianv1.Item) bool { return item.Version == 1 && item.Type == packageType })
 	if index < 0 {
 		return nil, nil
 	}
@@ -77,7 +78,7 @@ func splitContents(open *Contract[Courier]) (emptyPackage *meridianv1.Item, good
 
 // NewCourierAcceptance takes the collateral, and puts the package into the courier's container containerID, or with 0 at the top level.
 func NewCourierAcceptance(courier client.Party, open *Contract[Courier], containerID uint64) (*client.Transaction, error) {
-	terms, escrow := open.Terms, open.Escrow.Account
+	terms, escrow := open.getStoredTerms(), open.Escrow.Account
 	emptyPackage, goods := splitContents(open)
 	if len(goods) == 0 {
 		return nil, fmt.Errorf("contract %d has been accepted or has ended", open.Item.Id)
@@ -103,7 +104,8 @@ func NewCourierAcceptance(courier client.Party, open *Contract[Courier], contain
 // NewCourierDelivery hands over carried, which is the package as the courier read it. It is rejected with code 403 or 406
 // if the package was opened or has been in another account, and with 406 from the deadline on.
 func NewCourierDelivery(courier client.Party, open *Contract[Courier], carried *meridianv1.Item) (*client.Transaction, error) {
-	terms, shipment := &open.Terms, open.Terms.Shipment
+	terms := open.getStoredTerms()
+	shipment := terms.Shipment
 	if shipment == nil || shipment.Courier != courier.Account || shipment.PackageID != carried.Id || carried.Version == 0 {
 		return nil, fmt.Errorf("account %d delivers item %d at version %d, but contract %d has the shipment %+v",
 			courier.Account, carried.Id, carried.Version, open.Item.Id, shipment)
@@ -119,7 +121,7 @@ func NewCourierDelivery(courier client.Party, open *Contract[Courier], carried *
 // has accepted them and otherwise with the collateral. Before the deadline, only the issuer can cancel a contract that
 // nobody has accepted, and only the courier one that was accepted.
 func NewCourierCancellation(actor client.Party, open *Contract[Courier]) *client.Transaction {
-	terms, cancellation := &open.Terms, open.beginStep(actor, "cancellation")
+	terms, cancellation := open.getStoredTerms(), open.beginStep(actor, "cancellation")
 	holder, collateral := terms.Issuer, int64(0)
 	if terms.Shipment != nil {
 		holder, collateral = terms.Shipment.Courier, terms.Collateral

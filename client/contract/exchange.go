@@ -49,7 +49,8 @@ func NewExchangeOffer(issuer client.Party, escrow Escrow, terms Exchange, goods 
 // one of the acceptor's, as it was read, with that type, those attributes and at least that quantity. If one that
 // is needed whole contains anything, the acceptance is rejected with code 409.
 func NewExchangeAcceptance(acceptor client.Party, open *Contract[Exchange], stacks ...*meridianv1.Item) (*client.Transaction, error) {
-	terms, issuer := &open.Terms, client.Destination{Account: open.Terms.Issuer}
+	terms := open.getStoredTerms()
+	issuer := client.Destination{Account: terms.Issuer}
 	if len(stacks) != len(terms.Requested) {
 		return nil, fmt.Errorf("stacks has %d elements, but contract %d requests %d", len(stacks), open.Item.Id, len(terms.Requested))
 	}
@@ -77,7 +78,7 @@ func NewExchangeAcceptance(acceptor client.Party, open *Contract[Exchange], stac
 // NewExchangeCancellation returns the goods and the reward to the issuer. Another actor, such as a service that
 // removes old contracts, can cancel only an exchange that has expired.
 func NewExchangeCancellation(actor client.Party, open *Contract[Exchange]) (*client.Transaction, error) {
-	terms, cancellation := &open.Terms, open.beginStep(actor, "cancellation")
+	terms, cancellation := open.getStoredTerms(), open.beginStep(actor, "cancellation")
 	if actor.Account != terms.Issuer {
 		if terms.ExpireTime.IsZero() {
 			return nil, fmt.Errorf("actor is %d, but contract %d never expires and has issuer %d", actor.Account, open.Item.Id, terms.Issuer)

@@ -36,14 +36,16 @@ func NewJobStart(owner client.Party, escrow Escrow, craft client.Craft, finishTi
 // NewJobDelivery mints the outputs for the owner and returns the tools, whoever the actor is. It is rejected with
 // code 406 before the finish time.
 func NewJobDelivery(actor client.Party, open *Contract[Job]) *client.Transaction {
-	delivery := open.beginStep(actor, "delivery").RequireTime(open.Terms.FinishTime, time.Time{})
-	for _, output := range open.Terms.Outputs {
-		delivery.MintItem(output, client.Destination{Account: open.Terms.Owner})
+	terms := open.getStoredTerms()
+	delivery := open.beginStep(actor, "delivery").RequireTime(terms.FinishTime, time.Time{})
+	for _, output := range terms.Outputs {
+		delivery.MintItem(output, client.Destination{Account: terms.Owner})
 	}
-	return open.endContract(delivery, open.Terms.Owner)
+	return open.endContract(delivery, terms.Owner)
 }
 
 // NewJobCancellation returns the tools, but not the inputs, to the owner. ownerEpoch is the owner's lease, or 0 for a service.
 func NewJobCancellation(ownerEpoch uint64, open *Contract[Job]) *client.Transaction {
-	return open.endContract(open.beginStep(client.Party{Account: open.Terms.Owner, Epoch: ownerEpoch}, "cancellation"), open.Terms.Owner)
+	owner := open.getStoredTerms().Owner
+	return open.endContract(open.beginStep(client.Party{Account: owner, Epoch: ownerEpoch}, "cancellation"), owner)
 }

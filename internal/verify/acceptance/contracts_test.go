@@ -142,6 +142,13 @@ func testIndustryJob(s *scenario) {
 	}
 	running, finished := startJob(time.Hour), startJob(-time.Hour)
 	s.expectCode(owner.session, contract.NewJobDelivery(owner.Party, running).Request(), codePreconditionFailed)
+	// Only the stored terms count.
+	running.Terms.FinishTime, finished.Terms.Outputs[0].Quantity = finished.Terms.FinishTime, 5000
+	s.expectCode(owner.session, contract.NewJobDelivery(owner.Party, running).Request(), codePreconditionFailed)
+	withoutTerms := *running
+	withoutTerms.Item = running.Item.CloneVT()
+	withoutTerms.Item.Attributes, withoutTerms.Contents = nil, nil
+	s.expectCode(owner.session, contract.NewJobDelivery(owner.Party, &withoutTerms).Request(), meridianv1.Code_CODE_INVALID_ARGUMENT)
 	s.expectCommittedCount(1,
 		&attempt{sender: owner.session, request: contract.NewJobDelivery(owner.Party, finished).Request()},
 		&attempt{sender: s.service, request: contract.NewJobDelivery(client.Party{Account: escrow.Account}, finished).Request()})
