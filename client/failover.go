@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -35,6 +36,8 @@ type failoverState struct {
 	// cancelDial ends the current round of dials. It is nil unless runConnector is running.
 	cancelDial context.CancelFunc
 	isProbing  bool
+	// hasConnected is set once a node has proved that the credentials' certificate authority is the cluster's.
+	hasConnected atomic.Bool
 	// connectError is why the latest round of dials failed, or nil.
 	connectError error
 	// linkChanged is closed and replaced when link or connectError changes.
@@ -57,7 +60,7 @@ func (c *Client) WaitUntilConnected(ctx context.Context) error {
 			return nil
 		case isClosed:
 			return ErrClosed
-		case isCredentialError(err):
+		case c.isCredentialError(err):
 			return err
 		}
 		select {
@@ -78,10 +81,11 @@ func (c *Client) Address() string {
 	return c.link.address
 }
 
-// isCredentialError reports whether a dial failed on the token or on the node's certificate.
-func isCredentialError(err error) bool {
+// isCredentialError reports whether a dial failed on the token or, before the first connection, on the node's certificate.
+// A later certificate error shows only that the address leads elsewhere for now, as a stale DNS record does.
+func (c *Client) isCredentialError(err error) bool {
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	return isCertificateError || getCodeClass(GetCode(err)) == classRefused
+	return isCertificateError && !c.hasConnected.Load() || getCodeClass(GetCode(err)) == classRefused
 }
 
 // checkPreferredAddress moves the client back after a failover, so that load stays spread over the nodes.
@@ -161,8 +165,10 @@ func (c *Client) replaceLink(next *link) {
 	if next == nil {
 		return
 	}
+	c.hasConnected.Store(true)
 	c.router.invalidateRoutes()
 	c.resendCalls(now)
+	c.resumeSubscriptions()
 	go c.runLink(next)
 	c.wakeWriter()
 }
@@ -209,7 +215,7 @@ func (c *Client) runConnector(ctx context.Context, addresses []string, stagger t
 		if ctx = c.finishDialRound(dialed, err); ctx == nil {
 			return
 		}
-		if isCredentialError(err) {
+		if c.isCredentialError(err) {
 			c.failCalls(meridianv1.Code_CODE_UNAUTHENTICATED, err.Error(), func(*call) bool { return true })
 		}
 		select {
@@ -241,7 +247,7 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 }
 
 // dialAnyAddress tries addresses in order, overlapping slow dials, and returns the first link. Its error
-// is a credential error only if a node of the cluster refused the token or no node passed verification.
+// is a credential error only if a node of the cluster refused the token, or no node has ever passed verification.
 func (c *Client) dialAnyAddress(ctx context.Context, addresses []string, stagger time.Duration) (*link, error) {
 	type dialResult struct {
 		link *link
@@ -271,7 +277,7 @@ func (c *Client) dialAnyAddress(ctx context.Context, addresses []string, stagger
 			if result.err == nil || getCodeClass(GetCode(result.err)) == classRefused {
 				return result.link, result.err
 			}
-			if runningCount--; lastErr == nil || !isCredentialError(result.err) {
+			if runningCount--; lastErr == nil || !c.isCredentialError(result.err) {
 				lastErr = result.err
 			}
 		case <-staggerEnd:
