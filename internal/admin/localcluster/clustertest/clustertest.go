@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 
 const (
 	logTailBytes = 6000
+	mainPackage  = "github.com/dovetailforge/meridian/cmd/meridian"
 	// binaryVariable names an executable to use instead of building one, such as that of another commit.
 	binaryVariable = "MERIDIAN_TEST_BINARY"
 )
@@ -48,12 +50,34 @@ func GetBinary(t testing.TB) string {
 	return path
 }
 
+// openSourceFiles makes the binary's sources inputs of the test. Go's test cache notes the files that the test process
+// itself examines, but not those of a subprocess, and would otherwise repeat a pass after the server has changed.
+func openSourceFiles() error {
+	const format = `{{if and .Module .Module.Main}}{{.Module.GoMod}}{{"\n"}}{{.Dir}}{{"\n"}}{{range .EmbedFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	output, err := exec.Command("go", "list", "-deps", "-f", format, mainPackage).Output()
+	if err != nil {
+		return fmt.Errorf("list the sources of %s: %w", mainPackage, err)
+	}
+	for path := range strings.FieldsFuncSeq(string(output), func(character rune) bool { return character == '\n' }) {
+		// An opened directory stands for the size and the modification time of each of its files.
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		file.Close()
+	}
+	return nil
+}
+
 func buildBinary() (string, error) {
 	if path := os.Getenv(binaryVariable); path != "" {
 		return filepath.Abs(path)
 	}
+	if err := openSourceFiles(); err != nil {
+		return "", err
+	}
 	path := filepath.Join(binaryDirectory, "meridian")
-	output, err := exec.Command("go", "build", "-o", path, "github.com/dovetailforge/meridian/cmd/meridian").CombinedOutput()
+	output, err := exec.Command("go", "build", "-o", path, mainPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the meridian binary: %w: %s", err, output)
 	}
