@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -52,7 +51,9 @@ func newBackupCommand() *cobra.Command {
 		}
 		if isContinuous {
 			follow.Location, follow.BaseBytesPerSecond = arguments[0], options.BytesPerSecond
-			follow.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			if follow.Logger, err = startLogger(command, "info", "text"); err != nil {
+				return err
+			}
 			return backup.Follow(command.Context(), credentials, follow)
 		}
 		cluster := backup.NewCluster(credentials)
