@@ -29,8 +29,8 @@ type SessionOptions struct {
 	// AcceptPartialFence lets OpenSession succeed while a shard is down, although the location's earlier sessions may
 	// still commit there. UnconfirmedShards names such shards. A checkout always fences its own account.
 	AcceptPartialFence bool
-	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, before the action's
-	// handler and under the same rules. The instance must stop using the account's items.
+	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, or a notification ends it. It runs
+	// before that handler and under the same rules. The instance must stop using the account's items.
 	OnLeaseLost func(lease *meridianv1.Lease)
 	// OnRevoked runs once, on its own goroutine, when the instance must stop using the session.
 	//
@@ -38,6 +38,12 @@ type SessionOptions struct {
 	// With ErrRenewalRefused its credential was refused. The Session then sends nothing more, but its leases are
 	// not lost until it expires or is replaced, and an action with an unknown outcome may still commit.
 	OnRevoked func(err error)
+	// OnNotification, if set, subscribes the session. It receives each change that others make to a leased account once, in
+	// that account's order. It runs like a Handler, and may keep notification.
+	OnNotification func(notification *meridianv1.Notification)
+	// OnGap is required with OnNotification, and runs in the same way. The game must read the leased accounts in gap
+	// again, with their status, and may then ignore their notifications up to the read's timestamp.
+	OnGap func(gap Gap)
 }
 
 // Session is one incarnation of a location's instance. It renews itself until it is closed or revoked.
@@ -49,6 +55,8 @@ type Session struct {
 	client  *Client
 	options SessionOptions
 	result  *meridianv1.SessionResult
+	// subscription is nil without SessionOptions.OnNotification.
+	subscription *Subscription
 	// renewalPhase keeps instances that start or recover together from renewing, and changing nodes, together.
 	renewalPhase time.Duration
 
@@ -81,6 +89,9 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
 		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
 	}
+	if (options.OnNotification == nil) != (options.OnGap == nil) {
+		return nil, errors.New("session options: expected both OnNotification and OnGap, or neither")
+	}
 	response, err := c.continueOpen(ctx, options)
 	if response == nil && err == nil {
 		response, err = c.sendOpen(ctx, options, nil)
@@ -90,7 +101,17 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
 	session := &Session{client: c, options: options, result: response.Session, renewalPhase: rand.N(options.Timeout)}
-	session.scheduleRenewal()
+	if options.OnNotification != nil {
+		session.subscription = c.newSubscription(session.ID(), SubscriptionOptions{
+			OnNotification: session.handleNotification, OnGap: options.OnGap, OnEnd: session.handleRefusal,
+		})
+	}
+	if session.scheduleRenewal(); session.subscription != nil {
+		if err := session.subscription.start(ctx); err != nil {
+			session.endSession(err) // It has no lease, and expires.
+			return nil, fmt.Errorf("subscribe to the session: %w", err)
+		}
+	}
 	return session, nil
 }
 
@@ -159,6 +180,9 @@ func (s *Session) Close(ctx context.Context) error {
 
 // endSession reports whether the session was live.
 func (s *Session) endSession(cause error) bool {
+	if s.subscription != nil {
+		s.subscription.Close()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
@@ -173,6 +197,23 @@ func (s *Session) reportRevocation(cause error) {
 	if s.endSession(cause) && s.options.OnRevoked != nil {
 		go s.options.OnRevoked(cause)
 	}
+}
+
+// handleRefusal takes the rejection of a renewal or of the subscription, in a handler.
+func (s *Session) handleRefusal(refusal error) {
+	if GetCode(refusal) == meridianv1.Code_CODE_SESSION_REVOKED {
+		s.reportRevocation(refusal)
+	} else {
+		go s.abandonSession(refusal)
+	}
+}
+
+func (s *Session) handleNotification(notification *meridianv1.Notification) {
+	lease := &meridianv1.Lease{Account: notification.Account, Epoch: notification.Epoch}
+	if notification.LeaseEnded && s.options.OnLeaseLost != nil && s.markLeaseLost(lease) {
+		s.options.OnLeaseLost(lease)
+	}
+	s.options.OnNotification(notification)
 }
 
 // abandonSession handles a refusal of a renewal that does not show the session's end. It stops the session's calls,
@@ -208,10 +249,8 @@ func (s *Session) renewSession() {
 
 func (s *Session) handleRenewal(result Result) {
 	switch {
-	case result.Code == meridianv1.Code_CODE_SESSION_REVOKED:
-		s.reportRevocation(result.Err())
-	case result.Outcome == OutcomeRejected:
-		go s.abandonSession(result.Clone().Err())
+	case result.Code == meridianv1.Code_CODE_SESSION_REVOKED || result.Outcome == OutcomeRejected:
+		s.handleRefusal(result.Clone().Err())
 	case result.Outcome == OutcomeUnknown && s.Err() == nil:
 		// A node that reaches other shards, but not this session's, is never suspected. The shard may also have no
 		// majority, so the intervals between changes of the node double.

@@ -163,7 +163,7 @@ func (s *Subscription) sendSubscribe() {
 		case OutcomeCommitted:
 			s.finishSubscribe(result.Response(), lossCount)
 		case OutcomeRejected:
-			s.reportEnd(result.Err())
+			s.reportEnd(result.Clone().Err())
 		default:
 			time.AfterFunc(minResubscribeDelay, s.sendSubscribe)
 		}

@@ -66,7 +66,7 @@ func (s *Shard) recordEffects(c *command.Command, transactionID uint64, timestam
 	if effects := s.scratch.effects.Effects(); len(effects) > 0 {
 		record := s.beginRecord(c, transactionID, timestamp)
 		record.Effects = effects
-		s.history.Append(record)
+		s.appendCommitRecord(record)
 	}
 }
 

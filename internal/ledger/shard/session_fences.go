@@ -85,6 +85,7 @@ func (s *Shard) handleFenceConfirmed(fence pendingFence) {
 	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
 	if len(state.unconfirmed) == 0 && hasStrictFences {
 		s.finishFence(state)
+		s.notifySessionEnd(state)
 	}
 	s.sessions.schedule(state, s.elapsedMs)
 	s.answerSessionWaiters(state)

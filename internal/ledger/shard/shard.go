@@ -65,6 +65,8 @@ type Config struct {
 	Observer         Observer
 	MemoryLimitBytes int64
 	Limits           Limits
+	// Notify, if set, receives each Notification on every replica, in the order of execution.
+	Notify func(Notification)
 }
 
 // Limits lets tests lower the sizes at which a shard changes its protocol. 0 selects the default. They must be equal on all replicas.
@@ -96,6 +98,7 @@ type Shard struct {
 	queues   *ordering.Queues[*fragment]
 	history  History
 	observer Observer
+	notifier notifier
 	failure  error
 	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
 	maxHandoffWaitMs uint64
@@ -187,7 +190,7 @@ type scratch struct {
 // Open returns the shard in the state of the checkpoint in config.Rows, or a new one if there is none.
 func Open(config Config) (*Shard, error) {
 	s := &Shard{
-		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
+		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer, notifier: notifier{notify: config.Notify},
 		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs, nextFeeBookSlot: command.SlotCount,
 		limits:          Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
 		partialMessages: partialMessages{}, unconfirmedReads: map[uint64]*unconfirmedRead{},
