@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,8 @@ type Cluster struct {
 	options     Options
 	releaseLock func() error
 	links       linkTable
+	// binary replaces options.Binary, unless it is nil.
+	binary atomic.Pointer[string]
 
 	mutex  sync.Mutex
 	layout layout

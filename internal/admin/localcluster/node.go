@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -91,7 +93,7 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 
 // Restart starts the process of a node that is not running. It does not wait until the node serves.
 func (n *Node) Restart() error {
-	command := exec.Command(n.cluster.options.Binary, n.buildArguments()...)
+	command := exec.Command(n.cluster.getBinary(), n.buildArguments()...)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.process.isRunning() {
@@ -271,19 +273,28 @@ func (n *Node) isReachable() bool {
 }
 
 // GetStatus returns the cluster's status as this node reports it.
-func (n *Node) GetStatus(ctx context.Context) (*meridianv1.ClusterStatus, error) {
+func (n *Node) GetStatus(ctx context.Context) (status *meridianv1.ClusterStatus, err error) {
+	err = n.callGRPC(ctx, func(ctx context.Context, connection *grpc.ClientConn) (err error) {
+		status, err = meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+		return err
+	})
+	return status, err
+}
+
+// callGRPC runs call with a new connection of the reader role.
+func (n *Node) callGRPC(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	credentials, err := n.cluster.LoadCredentials("reader")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	connection, err := credentials.DialGRPC(n.ClientAddress)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer connection.Close()
-	return meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+	return call(ctx, connection)
 }
 
 func (n *Node) waitUntilJoined(ctx context.Context) error {

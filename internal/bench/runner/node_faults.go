@@ -91,6 +91,9 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 		node := r.target.local.FindNode(status, id)
 		nodes, fault.nodeNames = append(nodes, node), append(fault.nodeNames, node.Name)
 	}
+	if fault.Type == workload.RestartNodes {
+		return r.restartInTurn(ctx, fault, nodes)
+	}
 	operation, names := newNodeOperation(r.target.local, fault.Fault, nodes), strings.Join(fault.nodeNames, ", ")
 	if operation.keepsNodes {
 		nodeIDs = nil

@@ -165,6 +165,7 @@ func TestScenarios(t *testing.T) {
 		{"gray-failures", 20 * time.Second, assertWaitsReported},
 		{"quorum-loss", 8 * time.Second, assertSomeShardsLostQuorum},
 		{"cluster-restart", 5 * time.Second, nil},
+		{"rolling-restart", 12 * time.Second, nil},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()

@@ -189,6 +189,7 @@ type Retry struct {
 // The values of Fault.Type.
 const (
 	KillNodes       = "kill_nodes"
+	RestartNodes    = "restart_nodes"
 	PauseNodes      = "pause_nodes"
 	IsolateNodes    = "isolate_nodes"
 	CutOutbound     = "cut_outbound"
@@ -202,7 +203,7 @@ const (
 
 // The types of the faults that act on ledger nodes and on bot processes.
 var (
-	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
+	nodeFaultTypes     = []string{KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )
 
@@ -222,6 +223,8 @@ type Fault struct {
 	Duration time.Duration `yaml:"duration"`
 	// Target selects the nodes of a node fault.
 	Target string `yaml:"target"`
+	// Binary, if set, is the executable with which a RestartNodes fault starts the nodes.
+	Binary string `yaml:"binary"`
 	// LossFraction is the share of its packets that a LosePackets fault loses, or a cut, where 0 means all.
 	LossFraction float64 `yaml:"loss_fraction"`
 	// SyncDelay is what a SlowDisk fault adds to each sync.
