@@ -14,6 +14,7 @@ const (
 	tagField            = 1
 	requestTimeoutField = 2
 	responseErrorField  = 2
+	responsesField      = 1
 )
 
 // completion is a result whose handler has not run yet.
@@ -64,10 +65,8 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	for count := len(window); count == len(window); {
 		var err error
 		for count = 0; err == nil && count < len(window) && responses.Scan(); {
-			if responses.Number == wire.IsBusyField {
-				c.router.busyEndTime = now + busyDelay
-			} else if responses.Number == wire.NotificationsField {
-				completions = append(completions, c.completeNotifications(responses.Bytes))
+			if responses.Number != responsesField {
+				completions = c.handleBatchField(source, now, responses, completions)
 			} else if window[count], err = c.peekAndPrefetch(responses.Bytes); err == nil {
 				count++
 			}
@@ -83,6 +82,19 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		return completions, fmt.Errorf("response batch: %w", wire.ErrMalformed)
 	}
 	return completions, nil
+}
+
+// handleBatchField takes a field of a ResponseBatch other than a response. It ignores those of later releases.
+func (c *Client) handleBatchField(source *link, now time.Duration, field wire.Scanner, completions []completion) []completion {
+	switch {
+	case field.Number == wire.IsBusyField:
+		c.router.busyEndTime = now + busyDelay
+	case field.Number == wire.IsStoppingField:
+		c.handleStopNotice(source)
+	case field.Number == wire.NotificationsField && source == c.link:
+		return append(completions, c.completeNotifications(field.Bytes))
+	}
+	return completions
 }
 
 // responseWindowCount is the number of responses whose calls are loaded into the CPU cache together.

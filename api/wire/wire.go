@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -45,6 +46,9 @@ const (
 	// NotificationsField is the number of ResponseBatch.notifications.
 	NotificationsField = 3
 )
+
+// MaxDepartureDelay is the longest that a client may wait after ResponseBatch.is_stopping before it dials another node.
+const MaxDepartureDelay = 500 * time.Millisecond
 
 // ErrMalformed reports bytes that are not a valid encoding of the expected message.
 var ErrMalformed = errors.New("malformed protobuf message")

@@ -121,7 +121,7 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
 		func(reply *meridianv1.BackupReply) (err error) {
 			if reply.Cut, err = awaitCallback(ctx, backup.Cut); err == nil {
-				reply.Cut.NodeFormatVersion = formatVersion
+				reply.Cut.NodeFormatVersion = server.ClusterVersion().Formats().Backup
 			}
 			return err
 		},

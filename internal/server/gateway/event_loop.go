@@ -66,6 +66,7 @@ func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Con
 	stream.exchange.cancel, stream.exchange.countProgress = cancel, connection.CountDrainedBytes
 	input.reportPart = stream.exchange.reportUpload
 	connection.Start(stream)
+	defer l.submission.gateway.stop.trackStream(&stream.exchange)()
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {
 		return err

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -52,6 +51,8 @@ type Options struct {
 	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
 	// streams are refused, so that callers choose another node.
 	IsReady func() bool
+	// VerifyReplicas, if set, returns an error until the node's replicas vote and have caught up. Health checks fail with it.
+	VerifyReplicas func() error
 	// GetPeerSilence, if set, returns how long ago any other node was heard. It reveals much sooner than
 	// IsReady that the node is cut off, and is used where a false alarm is harmless.
 	GetPeerSilence func() time.Duration
@@ -100,6 +101,7 @@ type Gateway struct {
 	largeMoves    largeMoveQueue
 	unsent        unsentTable
 	pausedStreams pausedStreamTable
+	stop          stopSequence
 	counters      counters
 }
 
@@ -132,9 +134,8 @@ func New(options Options) *Gateway {
 
 func (g *Gateway) isReady() bool { return g.options.IsReady == nil || g.options.IsReady() }
 
-var errStopping = errors.New("the node is stopping")
-
-// Close closes the listener and every connection. Calls in flight get no response. Framed connections and JSON feeds
+// Close closes the listener and every connection. Calls in flight get no response, so a node first calls
+// SendClientsAway and FinishCalls. Framed connections and JSON feeds
 // have closeWriteTimeout to send the reason.
 func (g *Gateway) Close() {
 	g.cancel(errStopping)

@@ -128,8 +128,8 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 	if failure != nil {
 		return convertToStatus(failure)
 	}
-	err := errNotReady
-	if s.gateway.isReady() {
+	err := s.gateway.verifyAdmission()
+	if err == nil {
 		call := stream.(*grpc.GenericServerStream[meridianv1.RequestBatch, meridianv1.ResponseBatch]).ServerStream.(*grpcCall)
 		call.input.acceptsReports = slices.Contains(metadata.ValueFromIncomingContext(stream.Context(), wire.UploadReportsKey), "true")
 		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, &call.input, call.freedPartCount.Load)
@@ -164,7 +164,7 @@ func (s healthService) Check(context.Context, *grpc_health_v1.HealthCheckRequest
 }
 
 func (s healthService) getHealth() *grpc_health_v1.HealthCheckResponse {
-	if !s.gateway.isReady() {
+	if s.gateway.verifyHealth() != nil {
 		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}

@@ -65,8 +65,8 @@ func (g *Gateway) handleHealth(writer http.ResponseWriter, request *http.Request
 	if !getConnection(request.Context()).hasToken.Load() {
 		writer.Header().Set("Connection", "close") // Options.TokenTimeout could otherwise interrupt a later check.
 	}
-	if !g.isReady() {
-		http.Error(writer, "the node is not connected to the cluster", http.StatusServiceUnavailable)
+	if err := g.verifyHealth(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(writer, "ok\n")

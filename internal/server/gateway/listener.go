@@ -116,8 +116,8 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket *clientConnection) {
 
 // serveFramedExchange greets the caller and serves its batches, on an event loop if possible.
 func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedStream, tlsConnection *tls.Conn, socket *eventloop.Socket) error {
-	if !g.isReady() {
-		return errNotReady
+	if err := g.verifyAdmission(); err != nil {
+		return err
 	}
 	if err := stream.Send(nil); err != nil {
 		return err

@@ -77,8 +77,8 @@ func (s *notificationStream) Send(encoded []byte) error {
 func (g *Gateway) serveNotifications(
 	ctx context.Context, request *meridianv1.Subscribe, send func(batch *meridianv1.NotificationBatch, reportProgress func()) error, interruptSend func(),
 ) *meridianv1.Error {
-	if !g.isReady() {
-		return describeInterruption(errNotReady)
+	if err := g.verifyAdmission(); err != nil {
+		return describeInterruption(err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var progressCount atomic.Int64

@@ -22,6 +22,9 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, input *
 	g.initializeExchange(ctx, e, signal)
 	e.cancel, e.countProgress, input.reportPart = cancel, countProgress, e.reportUpload
 	_, e.pushed.isDedicated = stream.(*notificationStream)
+	if !e.pushed.isDedicated {
+		defer g.stop.trackStream(e)()
+	}
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -150,6 +153,8 @@ func (g *Gateway) executeRequest(ctx context.Context, request []byte) []byte {
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
+	g.stop.unaryCallCount.Add(1)
+	defer g.stop.unaryCallCount.Add(-1)
 	e.admission.JoinGroup(&getConnection(ctx).responseGroup)
 	e.submitRequest(request)
 	for {

@@ -163,6 +163,10 @@ func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meri
 func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	e := s.exchange
 	s.requestCount++
+	if s.gateway.stop.isRefusing.Load() {
+		e.refuseRequest(peekTag(encoded), stoppingResponse)
+		return
+	}
 	// Admission does not look into a transaction, and a queued request is decoded again when it starts.
 	expectsQueue := isDeferred || e.admission.IsQueueing()
 	request, failure := s.decodeRequest(encoded, expectsQueue)

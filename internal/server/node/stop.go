@@ -24,10 +24,12 @@ func (p *process) handOver() {
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	var steps sync.WaitGroup
+	steps.Go(func() { p.gateway.SendClientsAway(ctx) })
 	steps.Go(func() {
 		_, _ = awaitResult(ctx, func(done func(struct{}, error)) { p.core.Agent().HandOverLeaderships(func() { done(struct{}{}, nil) }) })
 	})
 	steps.Wait()
+	p.gateway.FinishCalls()
 	p.logger.Info("handover finished", "duration", time.Since(startTime))
 }
 

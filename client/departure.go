@@ -1,0 +1,84 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/dovetailforge/meridian/api/wire"
+)
+
+// retiredLinkInterval is the period at which a retired link is checked for calls.
+const retiredLinkInterval = 20 * time.Millisecond
+
+// handleStopNotice takes the notice of the node of source that it is about to stop. The client moves to another node, and
+// keeps source only for the responses that it owes, so no call is interrupted or sent twice.
+func (c *Client) handleStopNotice(source *link) {
+	switch {
+	case source == c.link:
+		go c.leaveNode(source, append(c.listAddressesAfter(source.address), source.address))
+	case source.leader.link != source:
+	case c.isRenewalLink(source):
+		c.closeRenewalLink()
+	default:
+		source.leader.link = nil
+		c.suspendLeader(source.leader, c.getElapsedTime())
+		c.retireLink(source)
+	}
+}
+
+// leaveNode replaces the home link stopping, unless that ends first. The random delay spreads the handshakes of the node's
+// clients. The node's own address is the last, for a load balancer.
+func (c *Client) leaveNode(stopping *link, addresses []string) {
+	for delay := rand.N(wire.MaxDepartureDelay); ; delay = addJitter(minDialStagger) {
+		select {
+		case <-time.After(delay):
+		case <-stopping.lifetime.Done():
+			return
+		}
+		if dialed, err := c.dialAnyAddress(stopping.lifetime, addresses, minDialStagger); err == nil {
+			c.switchHomeLink(stopping, dialed)
+			return
+		}
+	}
+}
+
+// switchHomeLink replaces the home link previous with next, and leaves the calls that were sent on previous to it.
+// Session calls, which include subscriptions, are sent again.
+func (c *Client) switchHomeLink(previous, next *link) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.link != previous {
+		next.cancel()
+		return
+	}
+	for pending := range c.table.iteratePending {
+		if pending.state == stateSent && pending.directLink == nil && pending.kind != kindSession {
+			pending.directLink = previous
+			c.router.directCallCount++
+		}
+	}
+	c.link = nil
+	c.retireLink(previous)
+	c.replaceLink(next)
+}
+
+// retireLink makes retired a direct link that gets no new call, and closes it once it has none. As on any direct link, a call
+// moves to the home link if it is overdue or the link fails.
+func (c *Client) retireLink(retired *link) {
+	retired.leader = &leader{address: retired.address, link: retired}
+	c.closeIfUnused(retired)
+}
+
+func (c *Client) closeIfUnused(retired *link) {
+	for pending := range c.table.iteratePending {
+		if pending.directLink == retired {
+			time.AfterFunc(retiredLinkInterval, func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.closeIfUnused(retired)
+			})
+			return
+		}
+	}
+	c.closeDirectLink(retired)
+}
