@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -18,8 +19,10 @@ import (
 // Every replica keeps the entries that it lacks, as a leader does for a follower, and within the same limit.
 // A new replica's log starts at its snapshot, so the host also keeps those of a removed replica, until it closes.
 // A snapshot's recipient inherits the sender's readers, because one that is down cannot call a node that has joined since.
+// Each host stores its readers in the write-ahead log, when their set changes and with each truncation. A stored position
+// may thus be behind the reader's, but it keeps every entry that the host had kept before it restarted.
 
-// logReaderTimeout is the time after its last RetainEntries call at which a reader is forgotten.
+// logReaderTimeout is the time after its last RetainEntries call, or after the host's start, at which a reader is forgotten.
 const logReaderTimeout = time.Hour
 
 // ErrEntriesReleased reports that the replica no longer has, or never had, the first of the requested entries.
@@ -45,17 +48,52 @@ type EntryRange struct {
 }
 
 // RetainEntries keeps each shard's entries after its element of indexes, or all of them if it has none, until the
-// next call with readerID. The host keeps indexes, and forgets it when it closes.
+// next call with readerID. The host keeps indexes.
 func (h *Host) RetainEntries(readerID uint64, indexes map[GroupID]uint64) {
 	h.postRequest(func() { h.setLogReader(readerID, logReader{indexes, h.now + logReaderTimeout}) })
 }
 
 func (h *Host) setLogReader(readerID uint64, reader logReader) {
-	if h.logReaders == nil {
-		h.logReaders = map[uint64]logReader{}
+	_, isKnown := h.logReaders[readerID]
+	if h.logReaders[readerID] = reader; !isKnown {
+		h.writes.addRecords(nil, encodeLogReaders(h.logReaders))
 	}
-	h.logReaders[readerID] = reader
 	h.updateLogReaders()
+}
+
+// restoreLogReaders takes the result of readLogReaders. It follows the addition of the stored groups.
+func (h *Host) restoreLogReaders(stored map[uint64]map[GroupID]uint64) {
+	h.logReaders = map[uint64]logReader{}
+	for readerID, indexes := range stored {
+		h.logReaders[readerID] = logReader{indexes, h.now + logReaderTimeout}
+	}
+	h.updateLogReaders()
+}
+
+func encodeLogReaders(readers map[uint64]logReader) wal.Record {
+	buffer := codec.AppendUint(beginRecord(recordLogReaders, 0), uint64(len(readers)))
+	for _, readerID := range slices.Sorted(maps.Keys(readers)) {
+		indexes := readers[readerID].indexes
+		buffer = codec.AppendUint(codec.AppendUint(buffer, readerID), uint64(len(indexes)))
+		for _, group := range getSortedKeys(indexes) {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(group)), indexes[group])
+		}
+	}
+	return wal.Record{Header: buffer}
+}
+
+// readLogReaders returns the indexes of each reader, by its ID.
+func readLogReaders(reader *codec.Reader) map[uint64]map[GroupID]uint64 {
+	readers := map[uint64]map[GroupID]uint64{}
+	for readerCount := reader.Uint(); readerCount > 0 && reader.Err() == nil; readerCount-- {
+		readerID, indexes := reader.Uint(), map[GroupID]uint64{}
+		for groupCount := reader.Uint(); groupCount > 0 && reader.Err() == nil; groupCount-- {
+			group := GroupID(reader.Uint())
+			indexes[group] = reader.Uint()
+		}
+		readers[readerID] = indexes
+	}
+	return readers
 }
 
 func (g *group) sendLogReaders(recipient ID) {
@@ -66,7 +104,7 @@ func (g *group) sendLogReaders(recipient ID) {
 	}
 }
 
-// broadcastLogReaders sends the host's readers to the other voters, because a restarted leader has none to send with a snapshot.
+// broadcastLogReaders sends the host's readers to the other voters, because a leader whose disk was replaced has none to send with a snapshot.
 func (g *group) broadcastLogReaders() {
 	for _, voter := range g.configuration.voters {
 		if voter != g.replica {
@@ -84,7 +122,11 @@ func (h *Host) inheritLogReader(readerID uint64, timeout time.Duration) {
 
 // updateLogReaders forgets the readers that have timed out, and sets each group's readerIndex.
 func (h *Host) updateLogReaders() {
+	readerCount := len(h.logReaders)
 	maps.DeleteFunc(h.logReaders, func(_ uint64, reader logReader) bool { return h.now >= reader.deadline })
+	if len(h.logReaders) < readerCount {
+		h.writes.addRecords(nil, encodeLogReaders(h.logReaders))
+	}
 	for _, g := range h.groups {
 		g.updateReaderIndex()
 	}

@@ -203,3 +203,40 @@ func TestNewReplicaInheritsAReaderThatOnlyFollowersKnow(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedReplicasKeepEntriesForTheirReader(t *testing.T) {
+	const valueCount = 60
+	// Without a truncation before the restart, only the record of the reader's first call exists.
+	for _, earlierValueCount := range []int{0, 3 * valueCount} {
+		c := newTestCluster(t, 1, 3, 3)
+		retainEntries := func() (afterIndex uint64) {
+			afterIndex = c.nodes[0].getStatus().AppliedIndex
+			for _, n := range c.nodes {
+				n.host.RetainEntries(1, map[GroupID]uint64{testGroup: afterIndex})
+			}
+			c.RunFor(2 * time.Second)
+			return afterIndex
+		}
+		retainEntries()
+		c.writeAndCheckpoint(earlierValueCount)
+		afterIndex := retainEntries()
+		for range 2 {
+			c.cutPower(c.nodes...)
+			c.startNodes(c.nodes...)
+			c.writeAndCheckpoint(valueCount)
+		}
+		for _, n := range c.nodes {
+			if entryCount, err := c.readEntries(n, afterIndex); err != nil || entryCount != 2*valueCount {
+				t.Fatalf("node %d has %d entries with error %v, expected %d", n.ID(), entryCount, err, 2*valueCount)
+			}
+		}
+		c.RunFor(logReaderTimeout)
+		c.cutPower(c.nodes...)
+		c.startNodes(c.nodes...)
+		for _, n := range c.nodes {
+			if len(n.host.logReaders) > 0 {
+				t.Fatalf("node %d has restored the readers %v, expected none after their timeout", n.ID(), n.host.logReaders)
+			}
+		}
+	}
+}

@@ -174,6 +174,7 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 			}
 		}
 	}
+	h.restoreLogReaders(state.logReaders)
 	groups, version := h.groups, max(state.version, h.runtime.ClusterVersion().Required())
 	h.dataVersion.written = version
 	h.writes.addRecords(func([]wal.Location) {
@@ -187,6 +188,9 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 // encodeHostState returns the records that restate everything in the log but the entries.
 func (h *Host) encodeHostState() []wal.Record {
 	records := []wal.Record{encodeStart(h.start), encodeDataVersion(h.dataVersion.written.Formats().Data)}
+	if len(h.logReaders) > 0 {
+		records = append(records, encodeLogReaders(h.logReaders))
+	}
 	for _, id := range getSortedKeys(h.removedGroups) {
 		records = append(records, encodeRemoval(id, h.removedGroups[id]))
 	}

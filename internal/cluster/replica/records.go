@@ -37,6 +37,8 @@ const (
 	recordDataVersion recordKind = 9
 	// recordLogBase holds the ID of the entry before the group's retained ones, which is committed.
 	recordLogBase recordKind = 10
+	// recordLogReaders holds the positions of all log readers, and replaces the previous one. Its group ID is 0.
+	recordLogReaders recordKind = 11
 )
 
 // startRecord is the first record that a process writes.
@@ -182,6 +184,8 @@ type replayState struct {
 	formerReplicas map[GroupID][]ID
 	// logBases holds the latest recordLogBase of each group.
 	logBases map[GroupID]entryID
+	// logReaders is the latest result of readLogReaders.
+	logReaders map[uint64]map[GroupID]uint64
 }
 
 func newReplayState() *replayState {
@@ -231,10 +235,12 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 			return err
 		}
 		s.version = max(s.version, version)
+	case recordLogReaders:
+		s.logReaders = readLogReaders(&reader)
 	case recordLogBase:
 		s.logBases[group] = readEntryID(&reader)
 	default:
-		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordLogBase)
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordLogReaders)
 	}
 	return reader.Err()
 }
