@@ -34,7 +34,7 @@ const (
 	// The replies have the files. The node then verifies their checksums, during which it sends empty replies, and
 	// ends the stream, with DATA_LOSS if a file is damaged.
 	BackupStep_BACKUP_STEP_TRANSFER BackupStep = 4
-	// May be sent at any time once the response headers have meridian-backup-keepalive, and has no reply.
+	// May be sent at any time, and has no reply.
 	BackupStep_BACKUP_STEP_KEEPALIVE BackupStep = 5
 )
 
@@ -918,12 +918,14 @@ type BackupIncrement struct {
 	UnavailableShards []uint32 `protobuf:"varint,8,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
 	// The reader_id of RetainLogsRequest, which is random for each location.
 	ReaderId uint64 `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	// The increment has no logs, and only keeps other commands from continuing its chain.
+	// Only in format version 2. The increment has no logs, and only keeps other commands from continuing its chain.
 	EndsChain bool `protobuf:"varint,10,opt,name=ends_chain,json=endsChain,proto3" json:"ends_chain,omitempty"`
-	// The previous increment's offset_bytes plus the size of its object, so that a listing reveals a truncated increment.
-	OffsetBytes   int64 `protobuf:"varint,11,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in format version 2: the previous increment's offset_bytes plus the size of its object.
+	OffsetBytes int64 `protobuf:"varint,11,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	// The increment has cuts, but no leader has listed the credentials, which may have changed.
+	LacksCredentials bool `protobuf:"varint,12,opt,name=lacks_credentials,json=lacksCredentials,proto3" json:"lacks_credentials,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupIncrement) Reset() {
@@ -1031,6 +1033,13 @@ func (x *BackupIncrement) GetOffsetBytes() int64 {
 		return x.OffsetBytes
 	}
 	return 0
+}
+
+func (x *BackupIncrement) GetLacksCredentials() bool {
+	if x != nil {
+		return x.LacksCredentials
+	}
+	return false
 }
 
 // BackupManifest is the file manifest.json of a backup, which is written last.
@@ -1336,7 +1345,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
-	"\x12RetainLogsResponse\"\xba\x03\n" +
+	"\x12RetainLogsResponse\"\xe7\x03\n" +
 	"\x0fBackupIncrement\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1351,7 +1360,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"ends_chain\x18\n" +
 	" \x01(\bR\tendsChain\x12!\n" +
-	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\x8d\x03\n" +
+	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\x12+\n" +
+	"\x11lacks_credentials\x18\f \x01(\bR\x10lacksCredentials\"\x8d\x03\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -312,6 +312,7 @@ func (m *BackupIncrement) CloneVT() *BackupIncrement {
 	r.ReaderId = m.ReaderId
 	r.EndsChain = m.EndsChain
 	r.OffsetBytes = m.OffsetBytes
+	r.LacksCredentials = m.LacksCredentials
 	if rhs := m.Logs; rhs != nil {
 		tmpContainer := make([]*ShardLog, len(rhs))
 		for k, v := range rhs {
@@ -869,6 +870,9 @@ func (this *BackupIncrement) EqualVT(that *BackupIncrement) bool {
 		return false
 	}
 	if this.OffsetBytes != that.OffsetBytes {
+		return false
+	}
+	if this.LacksCredentials != that.LacksCredentials {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1754,6 +1758,16 @@ func (m *BackupIncrement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksCredentials {
+		i--
+		if m.LacksCredentials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OffsetBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffsetBytes))
 		i--
@@ -2397,6 +2411,9 @@ func (m *BackupIncrement) SizeVT() (n int) {
 	}
 	if m.OffsetBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffsetBytes))
+	}
+	if m.LacksCredentials {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4497,6 +4514,26 @@ func (m *BackupIncrement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCredentials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCredentials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
