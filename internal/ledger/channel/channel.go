@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -31,6 +32,8 @@ type Set struct {
 	// active lists the non-nil peers in ID order.
 	active      []*peer
 	silentCount int
+	// sentHash is the result of TakeDigest.
+	sentHash uint64
 }
 
 type peer struct {
@@ -89,6 +92,14 @@ func (s *Set) Send(destination command.ShardID, message []byte) {
 	}
 	p.outbox = codec.AppendBytes(p.outbox, message)
 	p.queued++
+	s.sentHash += digest.HashBytes(p.queued<<16|uint64(destination), message)
+}
+
+// TakeDigest returns a hash of the messages that were sent since its last call, with their destinations and numbers.
+func (s *Set) TakeDigest() uint64 {
+	hash := s.sentHash
+	s.sentHash = 0
+	return hash
 }
 
 // GrowOutbox makes room for sizeBytes of further messages for destination, so that they cause no repeated copies.

@@ -81,8 +81,8 @@ type accountState struct {
 
 // modify must be called before any change to the account or its trees.
 func (a account) modify() {
-	if tracker := a.economy.tracker; !tracker.IsModified(&a.state) {
-		tracker.ModifyTableRow(a.address, a.getSizeBytes())
+	if !a.state.IsOpen() {
+		a.economy.tracker.ModifyTableRow(&a.state, a.address, a.getSizeBytes())
 	}
 }
 
@@ -139,7 +139,7 @@ func (a *accountState) AppendValue(buffer []byte, pages *paged.Store) []byte {
 	return pages.GetTree(&a.index).Append(pages.GetTree(&a.items).Append(a.appendScalars(append(buffer, formatVersion))))
 }
 
-// appendScalars appends the stored fields other than the trees, in less than 128 bytes.
+// appendScalars appends the stored fields other than the trees. HashRow covers the same.
 func (a *accountState) appendScalars(buffer []byte) []byte {
 	for _, flag := range [...]bool{a.isFrozen, a.coversAll, a.hasLinks} {
 		buffer = codec.AppendBool(buffer, flag)

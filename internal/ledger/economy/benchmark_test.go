@@ -104,6 +104,9 @@ func (w *benchmarkWorld) execute(isReserved bool) []uint64 {
 	return w.result.CreatedItemIds
 }
 
+// benchmarkEntryActionCount is the number of actions in a log entry of a busy shard.
+const benchmarkEntryActionCount = 32
+
 func BenchmarkActions(b *testing.B) {
 	w := newBenchmarkWorld(b)
 	var readResult meridianv1.ReadResult
@@ -183,8 +186,10 @@ func BenchmarkActions(b *testing.B) {
 	} {
 		b.Run(action.name, func(b *testing.B) {
 			b.ReportAllocs()
-			for b.Loop() {
-				action.run()
+			for count := 1; b.Loop(); count++ {
+				if action.run(); count%benchmarkEntryActionCount == 0 {
+					w.TakeDigest()
+				}
 			}
 		})
 	}

@@ -94,6 +94,7 @@ func readAccount(
 		}
 		previousItemCount := len(view.Items)
 		read.addToView(operation, dependsOnSession, view)
+		read.verifyRead(operation, view.Items[previousItemCount:])
 		if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
 			if err := read.addContainerState(items, dependsOnSession); err != nil {
 				return false, err

@@ -56,6 +56,7 @@ func (e *Economy) getAccount(accountID uint64) account {
 	if resident == nil {
 		return e.admitAccount(accountID)
 	}
+	resident.verifyScalars()
 	resident.isReferenced = true
 	return account{resident, e}
 }
@@ -83,6 +84,7 @@ func (e *Economy) admitAccount(accountID uint64) account {
 			panicCorrupt(fmt.Errorf("row of account %d: %w", accountID, err))
 		}
 	}
+	loaded.state.Seal(loaded.HashRow())
 	e.accounts.add(loaded.accountState)
 	e.residency.loadCount++
 	e.residency.probation.push(loaded.accountState)

@@ -48,8 +48,10 @@ type supplyBlockID = hashtable.ID
 // supplyBlock is the row of the counters of consecutive assets. Games number their types densely, so
 // blocks keep the map small enough to stay in the CPU cache, and a checkpoint writes few rows.
 type supplyBlock struct {
-	id       supplyBlockID
-	state    writeback.State
+	id    supplyBlockID
+	state writeback.State
+	// checksum is the sum of hashCounter.
+	checksum uint64
 	counters [supplyBlockSize]supplyCounter
 }
 
@@ -62,6 +64,9 @@ func (b *supplyBlock) AppendKey(buffer []byte) []byte {
 
 // AppendValue implements writeback.Row.
 func (b *supplyBlock) AppendValue(buffer []byte, _ *paged.Store) []byte {
+	if b.computeChecksum() != b.checksum {
+		panic(rows.MemoryDamage{Key: b.AppendKey(nil)})
+	}
 	if b.counters == [supplyBlockSize]supplyCounter{} {
 		return buffer
 	}
@@ -125,7 +130,7 @@ func (d *digestRow) readValue(reader *codec.Reader) {
 }
 
 // supplyCounters is the shard's record of what entered and left the economy, for the audit. Nothing
-// reads it before a checkpoint, so changes are buffered, and their cache misses overlap when they are added.
+// reads it during a log entry, so changes are buffered, and their cache misses overlap when they are added.
 type supplyCounters struct {
 	changes     [maxSupplyChangeCount]supplyChange
 	changeCount int
@@ -148,11 +153,10 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 	if block == nil {
 		block = &supplyBlock{id: id}
 		mustLoadRow(s.reader, block)
+		block.checksum = block.computeChecksum()
 		s.blocks.Set(id, block)
 	}
-	if !s.tracker.IsModified(&block.state) {
-		s.tracker.Modify(&block.state, block, supplyBlockBytes)
-	}
+	s.tracker.Modify(&block.state, block, supplyBlockBytes)
 	return block
 }
 
@@ -176,19 +180,20 @@ func (s *supplyCounters) flushChanges() {
 	}
 	for index := range changes {
 		change := &changes[index]
-		if counter := &s.modifyBlock(change.getBlockID()).counters[change.asset%supplyBlockSize]; change.isBurned {
+		block, offset := s.modifyBlock(change.getBlockID()), change.asset%supplyBlockSize
+		block.checksum -= block.hashCounter(offset)
+		if counter := &block.counters[offset]; change.isBurned {
 			counter.burned.Add(change.amount)
 		} else {
 			counter.minted.Add(change.amount)
 		}
+		block.checksum += block.hashCounter(offset)
 	}
 	s.changeCount = 0
 }
 
 func (s *supplyCounters) modifyDigest() *digestRow {
-	if !s.tracker.IsModified(&s.digest.state) {
-		s.tracker.Modify(&s.digest.state, &s.digest, 0)
-	}
+	s.tracker.Modify(&s.digest.state, &s.digest, 0)
 	return &s.digest
 }
 
@@ -218,7 +223,9 @@ func (e *Economy) ResetTotals() {
 		panicCorrupt(err)
 	}
 	for _, id := range ids {
-		clear(e.supply.modifyBlock(id).counters[:])
+		block := e.supply.modifyBlock(id)
+		clear(block.counters[:])
+		block.checksum = block.computeChecksum()
 	}
 	e.supply.modifyDigest().ItemDigest = ItemDigest{}
 }

@@ -53,7 +53,9 @@ type book struct {
 	// heapIndex is the index in Market.expiringBooks, or -1. Its width keeps a book within two cache lines.
 	heapIndex int32
 	// hasUncapturedChanges is true from a change until a checkpoint captures it.
-	hasUncapturedChanges      bool
+	hasUncapturedChanges bool
+	// headerChecksum is valid while hasUncapturedChanges is true.
+	headerChecksum            uint16
 	residentBytes, dirtyBytes int64
 }
 

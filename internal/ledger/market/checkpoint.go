@@ -92,6 +92,7 @@ func (b *book) captureChanges() {
 	b.payableRows.capture()
 	b.reports.rows.capture()
 	state := &b.market.checkpoint
+	b.verifyHeader()
 	state.writeHeader(&b.bookHeader)
 	for number := max(b.firstChangedCandle, b.getFirstCandleNumber(command.MaxCandleCount)); number < b.candleCount; number++ {
 		b.setRow(candleRow, number%command.MaxCandleCount, b.getCandle(number).append(state.value[:0]))
@@ -99,18 +100,18 @@ func (b *book) captureChanges() {
 	b.firstChangedCandle = b.candleCount
 }
 
-// writeRow writes the order, the report or the payable at index.
-func (b *book) writeRow(kind rowKind, index uint32) {
-	switch buffer := b.market.checkpoint.value[:0]; kind {
+// encodeRow appends the value of the order, the report or the payable at index to buffer.
+func (b *book) encodeRow(buffer []byte, kind rowKind, index uint32) (sequence uint64, value []byte) {
+	switch kind {
 	case orderRow:
 		terms := b.getTerms(index)
-		b.setRow(kind, b.orders.at(index).sequence, terms.append(buffer))
+		return b.orders.at(index).sequence, terms.append(buffer)
 	case reportRow:
 		r := b.reports.at(index)
-		b.setRow(kind, r.sequence, b.reports.appendReport(codec.AppendUint(buffer, b.traders.at(r.trader).account), index))
+		return r.sequence, b.reports.appendReport(codec.AppendUint(buffer, b.traders.at(r.trader).account), index)
 	default:
 		t := b.traders.at(index)
-		b.setRow(kind, t.sequence, t.append(buffer, t.account, b.getDeliveries(t)))
+		return t.sequence, t.append(buffer, t.account, b.getDeliveries(t))
 	}
 }
 

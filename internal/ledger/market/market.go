@@ -71,6 +71,7 @@ type Market struct {
 	setAside payableQueue
 
 	checkpoint    checkpointState
+	changes       changeDigest
 	residentBytes int64
 	dirtyBytes    int64
 	// uses is the scratch space of Prefetch.
@@ -137,6 +138,7 @@ func (m *Market) finishChange(b *book) {
 		b.nextExpireTime = expireTime
 		m.scheduleExpiry(b)
 	}
+	m.changes.sealChange(b)
 	dirtyBytes := int64(1+b.orderRows.countDirtyRows()+b.payableRows.countDirtyRows()+b.reports.rows.countDirtyRows()) * rowBytes
 	m.dirtyBytes += dirtyBytes - b.dirtyBytes
 	b.dirtyBytes = dirtyBytes

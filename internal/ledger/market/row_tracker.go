@@ -2,7 +2,7 @@ package market
 
 import "math/bits"
 
-// rowBits holds three bits for each of 64 consecutive records of a pool.
+// rowBits holds four bits for each of 64 consecutive records of a pool.
 type rowBits struct {
 	// changed: the record's row must go into the next checkpoint.
 	changed uint64
@@ -10,6 +10,8 @@ type rowBits struct {
 	unwritten uint64
 	// stored: an earlier checkpoint, or the one in progress, has the row.
 	stored uint64
+	// open: the change in progress has changed the record.
+	open uint64
 }
 
 // rowTracker knows which records of a pool differ from their rows. A row's key holds a sequence number
@@ -17,6 +19,8 @@ type rowBits struct {
 // created and deleted between two checkpoints leaves no trace.
 type rowTracker struct {
 	words vector[rowBits]
+	// checksums is valid for the changed and the unwritten records: see changeDigest.
+	checksums vector[uint16]
 	// nextWord is the first element of words that may have an unwritten bit.
 	nextWord int
 	// deleted and unwrittenDeleted hold the sequence numbers of the rows that the next checkpoint, and
@@ -36,23 +40,26 @@ func (t *rowTracker) prepareChange(index uint32) (word *rowBits, bit uint64) {
 	word, bit = &t.words.getElements()[index/64], 1<<(index%64)
 	if word.unwritten&bit != 0 {
 		word.unwritten &^= bit
-		t.book.writeRow(t.kind, index)
+		t.writeRow(index)
 	}
 	return word, bit
 }
 
 // markChanged must precede each change of the record at index.
 func (t *rowTracker) markChanged(index uint32) {
-	if word, bit := t.prepareChange(index); word.changed&bit == 0 {
+	word, bit := t.prepareChange(index)
+	if word.changed&bit == 0 {
 		word.changed |= bit
 		t.changedCount++
 	}
+	changes := &t.book.market.changes
+	word.open, changes.openRows = word.open|bit, append(changes.openRows, openRow{t, index})
 }
 
 // markDeleted must precede the deletion of the record at index, or the change of its sequence number.
 func (t *rowTracker) markDeleted(index uint32, sequence uint64) {
 	word, bit := t.prepareChange(index)
-	if word.changed&bit != 0 {
+	if word.open &^= bit; word.changed&bit != 0 {
 		word.changed &^= bit
 		t.changedCount--
 	}
@@ -74,7 +81,7 @@ func (t *rowTracker) countDirtyRows() int { return t.changedCount + int(t.delete
 func (t *rowTracker) capture() {
 	for index := range t.words.getElements() {
 		word := &t.words.getElements()[index]
-		*word = rowBits{unwritten: word.changed, stored: word.stored | word.changed}
+		word.changed, word.unwritten, word.stored = 0, word.changed, word.stored|word.changed
 	}
 	t.deleted, t.unwrittenDeleted = t.unwrittenDeleted, t.deleted
 	t.deleted.length = 0
@@ -89,7 +96,7 @@ func (t *rowTracker) writeRows(rowBudget int) int {
 	}
 	for ; rowBudget > 0 && t.nextWord < int(t.words.length); t.nextWord++ {
 		for word := &t.words.getElements()[t.nextWord]; word.unwritten != 0; word.unwritten &= word.unwritten - 1 {
-			t.book.writeRow(t.kind, uint32(t.nextWord*64+bits.TrailingZeros64(word.unwritten)))
+			t.writeRow(uint32(t.nextWord*64 + bits.TrailingZeros64(word.unwritten)))
 			rowBudget--
 		}
 	}
@@ -98,6 +105,7 @@ func (t *rowTracker) writeRows(rowBudget int) int {
 
 func (t *rowTracker) release() {
 	t.words.release()
+	t.checksums.release()
 	t.deleted.release()
 	t.unwrittenDeleted.release()
 }

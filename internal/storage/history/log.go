@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
@@ -77,6 +78,8 @@ type Log struct {
 	hasNewJobs       bool
 	body, compressed []byte
 	requestView      View
+	// appendedHash is the result of TakeDigest.
+	appendedHash uint64
 
 	// jobMutex is held while jobs run, and protects these fields.
 	jobMutex sync.Mutex
@@ -102,6 +105,7 @@ type Log struct {
 // Append adds a copy of record, whose timestamp is not negative.
 func (l *Log) Append(record *meridianv1.TransactionRecord) {
 	l.body = AppendBody(l.body[:0], record)
+	l.appendedHash = digest.HashBytes(l.appendedHash+digest.HashPair(uint64(record.Timestamp), record.TransactionId), l.body)
 	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
 	if len(body) >= minCompressedBytes {
 		if l.compressed = s2.Encode(l.compressed[:cap(l.compressed)], body); len(l.compressed) < len(body)-len(body)/8 {
@@ -115,6 +119,13 @@ func (l *Log) Append(record *meridianv1.TransactionRecord) {
 	if l.memtable.postingCount >= l.freezePostingCount || l.tail.pageNumber >= l.freezePageNumber {
 		l.freezeMemtable()
 	}
+}
+
+// TakeDigest returns a hash of the records that were appended since its last call.
+func (l *Log) TakeDigest() uint64 {
+	hash := l.appendedHash
+	l.appendedHash = 0
+	return hash
 }
 
 // indexRecord adds the postings of record, and reports whether one of them is in indexLate.

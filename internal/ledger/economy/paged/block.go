@@ -263,14 +263,16 @@ func (b *block) copyRange(store *Store, lower Key, slots []Slot) block {
 	return result
 }
 
-// refreshMarks clears the marks of generations before markGeneration.
-func (b *block) refreshMarks(store *Store, markGeneration uint64) {
-	if b.markGeneration == markGeneration {
+// refreshMarks clears the marks of generations before that of the tree, in the cursor's page.
+func (c Cursor) refreshMarks() {
+	b := c.getBlock()
+	if b.markGeneration == c.tree.markGeneration {
 		return
 	}
-	b.markGeneration = markGeneration
-	slots := store.slots.Get(b.slots)
+	b.markGeneration = c.tree.markGeneration
+	slots, sum := c.tree.store.slots.Get(b.slots), c.getChecksum()
 	for index := range slots {
+		*sum -= hashMark(&slots[index])
 		slots[index].tag &^= markBit
 	}
 }

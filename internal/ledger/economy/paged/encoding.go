@@ -21,7 +21,8 @@ const (
 )
 
 // appendTo appends the encoding of the block. Keys are deltas, so an imported item takes about 6 bytes.
-func (b *block) appendTo(store *Store, buffer []byte) []byte {
+// sum is the checksum of the records that it has appended.
+func (b *block) appendTo(store *Store, buffer []byte) (_ []byte, sum checksum) {
 	slots := store.slots.Get(b.slots)
 	cpucache.PrefetchSlice(slots)
 	cpucache.PrefetchSlice(store.extensions.Get(b.extensions))
@@ -32,9 +33,9 @@ func (b *block) appendTo(store *Store, buffer []byte) []byte {
 	for index := range slots {
 		b.readRecord(store, &slots[index], &record)
 		buffer = appendRecord(buffer, &record, record.Key.High-previousHigh, byte(slots[index].tag&markBit))
-		previousHigh = record.Key.High
+		previousHigh, sum = record.Key.High, sum+hashRecord(&record)+hashMark(&slots[index])
 	}
-	return buffer
+	return buffer, sum
 }
 
 // appendRecord appends record, with encodedHigh for its Key.High. flags is isMarked or 0.
@@ -123,13 +124,16 @@ func appendKey(buffer []byte, key Key) []byte {
 
 // Append appends the part of the tree that its owner stores: the last page.
 func (t Tree) Append(buffer []byte) []byte {
-	return t.tail.appendTo(t.store, codec.AppendUint(buffer, t.markGeneration))
+	buffer, sum := t.tail.appendTo(t.store, codec.AppendUint(buffer, t.markGeneration))
+	requireChecksum(sum, t.checksum, t.prefix)
+	return buffer
 }
 
 // Read fills an empty tree with the one that Append wrote.
 func (t Tree) Read(reader *codec.Reader) {
 	t.markGeneration = reader.Uint()
 	t.tail.readFrom(t.store, reader)
+	t.checksum = t.tail.computeChecksum(t.store)
 	t.store.residentBytes += t.tail.getSizeBytes()
 }
 

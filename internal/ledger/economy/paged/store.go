@@ -35,6 +35,7 @@ type page struct {
 	block
 	pageID
 	state        writeback.State
+	checksum     checksum
 	isDeleted    bool
 	isReferenced bool
 }
@@ -55,7 +56,9 @@ func (p *page) AppendValue(buffer []byte, store *Store) []byte {
 	if p.isDeleted {
 		return buffer
 	}
-	return p.appendTo(store, append(buffer, pageFormatVersion))
+	buffer, sum := p.appendTo(store, append(buffer, pageFormatVersion))
+	requireChecksum(sum, p.checksum, p.prefix)
+	return buffer
 }
 
 // Tracker is the write-back tracker of rows that may own trees.
@@ -124,7 +127,7 @@ func (s *Store) createPage(id pageID, content block) *page {
 	}
 	delete(s.deleted, id)
 	s.tracker.Modify(&created.state, created, 0)
-	created.block, created.isDeleted = content, false
+	created.block, created.checksum, created.isDeleted = content, content.computeChecksum(s), false
 	s.addModifiedBytes(pageOverheadBytes + created.getSizeBytes())
 	return created
 }
@@ -133,7 +136,7 @@ func (s *Store) deletePage(deleted *page) {
 	s.modifyPage(deleted)
 	s.addModifiedBytes(-pageOverheadBytes - deleted.getSizeBytes())
 	deleted.freeArrays(s)
-	deleted.block, deleted.isDeleted = block{}, true
+	deleted.block, deleted.checksum, deleted.isDeleted = block{}, 0, true
 	s.deleted[deleted.pageID] = deleted
 }
 
@@ -155,6 +158,7 @@ func (s *Store) loadPage(prefix Prefix, key Key) *page {
 	if err != nil {
 		panic(fmt.Sprintf("paged: corrupt tree %x: loading the page of key %x: %v", prefix, key, err))
 	}
+	loaded.checksum = loaded.computeChecksum(s)
 	s.residentBytes += pageOverheadBytes + loaded.getSizeBytes()
 	return loaded
 }

@@ -38,6 +38,8 @@ type Root struct {
 	tail           block
 	markGeneration uint64
 	prefix         Prefix
+	// checksum is that of tail.
+	checksum checksum
 }
 
 // MakeRoot returns the root of an empty tree whose pages are stored under prefix.
@@ -201,7 +203,11 @@ func (c Cursor) IsMarked() bool {
 func (c Cursor) Replace(record Record) {
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
-	c.getBlock().setRecord(c.tree.store, c.getSlot(), &record)
+	slot := c.getSlot()
+	// setRecord may move the attributes that record refers to.
+	*c.getChecksum() += hashRecord(&record) - c.getBlock().hashSlot(c.tree.store, slot)
+	c.getBlock().setRecord(c.tree.store, slot, &record)
+	*c.getChecksum() += hashMark(slot)
 	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
 }
 
@@ -215,8 +221,11 @@ func (c Cursor) modifyPage() {
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
 		c.modifyPage()
-		c.getBlock().refreshMarks(c.tree.store, c.tree.markGeneration)
-		c.getSlot().tag ^= markBit
+		c.refreshMarks()
+		slot := c.getSlot()
+		previous := hashMark(slot)
+		slot.tag ^= markBit
+		*c.getChecksum() += hashMark(slot) - previous
 	}
 }
 
@@ -229,6 +238,7 @@ func (c Cursor) Insert(record Record) Cursor {
 		c, _ = c.tree.Seek(record.Key)
 	}
 	sizeBytes := c.getBlock().getSizeBytes()
+	*c.getChecksum() += hashRecord(&record)
 	c.getBlock().insert(c.tree.store, c.index, &record)
 	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
 	return c
@@ -246,6 +256,7 @@ func (c Cursor) splitPage() {
 		bound.Low = 0
 	}
 	created := c.tree.store.createPage(pageID{tree.prefix, bound}, c.getBlock().copyRange(tree.store, c.getBlock().lower, slots[:lowerCount]))
+	*c.getChecksum() -= created.checksum
 	pages := tree.getPages()
 	tree.setPages(slices.Insert(pages, searchPages(pages, created.lower), pageReference{created, bound}))
 	c.replaceBlock(c.getBlock().copyRange(tree.store, bound, slots[lowerCount:]))
@@ -261,6 +272,7 @@ func (c Cursor) replaceBlock(content block) {
 func (c Cursor) Delete() {
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
+	*c.getChecksum() -= c.getBlock().hashSlot(c.tree.store, c.getSlot())
 	c.getBlock().remove(c.tree.store, c.index)
 	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
 	if c.page != nil && c.page.getRecordCount() <= mergeThreshold {
@@ -278,10 +290,11 @@ func (t Tree) mergeIntoNext(sparse *page) {
 	next.modifyPage()
 	merged := block{lower: sparse.lower, markGeneration: t.markGeneration}
 	merged.reserve(t.store, recordCount, int(sparse.extensions.Length+next.getBlock().extensions.Length))
-	for _, source := range [...]*block{&sparse.block, next.getBlock()} {
-		source.refreshMarks(t.store, t.markGeneration)
-		merged.appendSlots(t.store, source, t.store.slots.Get(source.slots))
+	for _, source := range [...]Cursor{{tree: t, page: sparse}, next} {
+		source.refreshMarks()
+		merged.appendSlots(t.store, source.getBlock(), t.store.slots.Get(source.getBlock().slots))
 	}
+	*next.getChecksum() += sparse.checksum
 	pages := t.getPages()
 	index := searchPages(pages, sparse.lower)
 	t.setPages(slices.Delete(pages, index, index+1))

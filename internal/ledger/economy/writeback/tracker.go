@@ -31,6 +31,8 @@ type Table[Memory any] interface {
 	// PrefetchRow starts to load what the row's AppendValue reads into the CPU cache. Its stages, from 0 to
 	// PrefetchStageCount - 1, each follow one reference.
 	PrefetchRow(address slab.Address, stage int)
+	// SealRow passes the hash of the row at address, which is a Hasher, to State.Seal, and returns it.
+	SealRow(address slab.Address) uint64
 }
 
 // PrefetchStageCount is the number of stages of Table.PrefetchRow.
@@ -39,8 +41,10 @@ const PrefetchStageCount = 2
 // State is the Tracker's record of one row, kept inside the row. The zero value is a clean row.
 type State struct {
 	// generation is that of the latest modification.
-	generation  uint32
-	isUnwritten bool
+	generation uint32
+	// checksum is part of the row's hash, unless isOpen: see SealRows.
+	checksum            uint16
+	isOpen, isUnwritten bool
 }
 
 type dirtyRow[Memory any] struct {
@@ -68,6 +72,8 @@ type Tracker[Memory any] struct {
 	durableGeneration uint32
 	table             Table[Memory]
 	dirty             dirtyList[Memory]
+	// open lists the rows that were modified since the last SealRows.
+	open dirtyList[Memory]
 	// closed lists the rows of the checkpoint in progress; closedOffset of them are written, the Table's first.
 	closed       dirtyList[Memory]
 	closedOffset int
@@ -93,15 +99,21 @@ func (t *Tracker[Memory]) IsClean(state *State) bool { return state.generation <
 
 // Modify must be called before row changes. sizeBytes is the memory that row occupies.
 func (t *Tracker[Memory]) Modify(state *State, row Row[Memory], sizeBytes int64) {
+	if state.isOpen {
+		return
+	}
+	state.isOpen, t.open.rows = true, append(t.open.rows, dirtyRow[Memory]{state, row})
 	if !t.IsModified(state) {
 		t.markModified(state, row, sizeBytes)
 		t.dirty.rows = append(t.dirty.rows, dirtyRow[Memory]{state, row})
 	}
 }
 
-// ModifyTableRow is Modify for the row at address in the Table.
-func (t *Tracker[Memory]) ModifyTableRow(address slab.Address, sizeBytes int64) {
-	if state, row := t.table.GetRow(address); !t.IsModified(state) {
+// ModifyTableRow is Modify for the row at address in the Table, which has state and is not open.
+func (t *Tracker[Memory]) ModifyTableRow(state *State, address slab.Address, sizeBytes int64) {
+	state.isOpen, t.open.addresses = true, append(t.open.addresses, address)
+	if !t.IsModified(state) {
+		_, row := t.table.GetRow(address)
 		t.markModified(state, row, sizeBytes)
 		t.dirty.addresses = append(t.dirty.addresses, address)
 	}
@@ -109,7 +121,7 @@ func (t *Tracker[Memory]) ModifyTableRow(address slab.Address, sizeBytes int64) 
 
 func (t *Tracker[Memory]) markModified(state *State, row Row[Memory], sizeBytes int64) {
 	if state.isUnwritten {
-		t.writeRow(row)
+		t.writeRow(state, row)
 	}
 	state.generation, state.isUnwritten = t.generation, true
 	t.dirtyBytes += sizeBytes
@@ -129,6 +141,7 @@ func (t *Tracker[Memory]) BeginCheckpoint(writer rows.Writer) {
 	if t.writer != nil {
 		panic("writeback: BeginCheckpoint before the previous EndCheckpoint")
 	}
+	t.SealRows()
 	t.writer = writer
 	t.generation++
 	t.dirty, t.closed, t.closedOffset = dirtyList[Memory]{t.closed.rows[:0], t.closed.addresses[:0]}, t.dirty, 0
@@ -141,7 +154,7 @@ func (t *Tracker[Memory]) WriteCheckpoint() (complete bool) {
 		budgetBytes -= rowOverheadBytes
 		if state, row := t.takeClosedRow(); !t.IsModified(state) {
 			state.isUnwritten = false
-			budgetBytes -= t.writeRow(row)
+			budgetBytes -= t.writeRow(state, row)
 		}
 	}
 	return t.closedOffset == t.closed.getLength()
@@ -171,7 +184,8 @@ func (t *Tracker[Memory]) EndCheckpoint() {
 	t.writer, t.durableGeneration, t.checkpointBytes = nil, t.generation-1, 0
 }
 
-func (t *Tracker[Memory]) writeRow(row Row[Memory]) (valueBytes int) {
+func (t *Tracker[Memory]) writeRow(state *State, row Row[Memory]) (valueBytes int) {
+	t.verifyRow(state, row)
 	t.key, t.value = row.AppendKey(t.key[:0]), row.AppendValue(t.value[:0], t.memory)
 	if len(t.value) == 0 {
 		t.writer.Delete(t.key)

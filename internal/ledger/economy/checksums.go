@@ -1,0 +1,81 @@
+package economy
+
+import (
+	"math"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/digest"
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+// TakeDigest returns a hash of the rows that have changed since its last call or the last BeginCheckpoint, with their
+// present values. It does not depend on what is resident.
+func (e *Economy) TakeDigest() uint64 {
+	e.supply.flushChanges()
+	return e.tracker.SealRows()
+}
+
+// HashRow implements writeback.Hasher.
+func (a *accountState) HashRow() uint64 {
+	flags := convertFlag(a.isFrozen) | convertFlag(a.coversAll)<<1 | convertFlag(a.hasLinks)<<2
+	fields := digest.HashPair(a.epoch, uint64(a.marketBalance)) + digest.HashPair(a.session.Location, a.session.Incarnation) +
+		digest.HashPair(a.itemCount, a.inventoryVersion) + digest.HashPair(a.items.Hash(), a.index.Hash()) +
+		digest.HashPair(flags<<32|uint64(a.otherWalletCount), uint64(a.leaseChangeCount)<<32|uint64(a.coveredItemCount))
+	return digest.HashPair(a.id, fields)
+}
+
+func convertFlag(flag bool) uint64 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+// SealRow implements writeback.Table.
+func (r *accountRows) SealRow(address slab.Address) uint64 {
+	changed := r.accounts.getState(address)
+	hash := changed.HashRow()
+	changed.state.Seal(hash)
+	return hash
+}
+
+// verifyScalars panics with rows.MemoryDamage if a field outside the records has changed without modify.
+func (a *accountState) verifyScalars() {
+	if !a.state.IsOpen() && !a.state.HasChecksum(a.HashRow()) {
+		panic(rows.MemoryDamage{Key: a.AppendKey(nil)})
+	}
+}
+
+// verifyRead verifies the pages from which operation has read items, in ID order, or anything else. No other replica
+// repeats an unlogged read, so no digest would show a wrong result.
+func (a account) verifyRead(operation *command.Operation, items []*meridianv1.Item) {
+	if operation.Type != command.OperationReadInventory && operation.Type != command.OperationReadItem {
+		a.getIndex().VerifyPage(paged.Key{High: math.MaxUint64})
+		return
+	}
+	upper := a.getItems().VerifyPage(paged.Key{High: operation.Item})
+	for _, item := range items {
+		if item.Id >= upper.High {
+			upper = a.getItems().VerifyPage(paged.Key{High: item.Id})
+		}
+	}
+}
+
+// hashCounter returns the part of the checksum that the counter at index adds.
+func (b *supplyBlock) hashCounter(index uint32) uint64 {
+	counter := &b.counters[index]
+	return digest.HashPair(digest.HashPair(counter.minted.High, counter.minted.Low)+uint64(index), digest.HashPair(counter.burned.High, counter.burned.Low))
+}
+
+func (b *supplyBlock) computeChecksum() (sum uint64) {
+	for index := range uint32(supplyBlockSize) {
+		sum += b.hashCounter(index)
+	}
+	return sum
+}
+
+// HashRow implements writeback.Hasher.
+func (b *supplyBlock) HashRow() uint64 { return digest.HashPair(uint64(b.id), b.checksum) }

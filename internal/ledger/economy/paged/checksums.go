@@ -1,0 +1,81 @@
+package paged
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/dovetailforge/meridian/internal/base/digest"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+// checksum is the sum of the hashes of a page's records and marks. A change adds and subtracts those of its own record,
+// so the sum describes what the page should hold, whatever has happened to its other records.
+type checksum uint32
+
+func hashRecord(record *Record) checksum {
+	fields := digest.HashPair(uint64(record.Amount), record.Version)
+	if len(record.Attributes) > 0 {
+		fields = digest.HashBytes(fields, record.Attributes)
+	}
+	return checksum(digest.HashPair(digest.HashPair(record.Key.High, record.Key.Low)+uint64(record.Type), fields))
+}
+
+// hashMark returns the part of the checksum that the mark of slot adds, which is 0 if it has none.
+func hashMark(slot *Slot) checksum {
+	return checksum(bits.RotateLeft64(digest.HashPair(slot.Key.High, slot.Key.Low), 32)) * checksum(slot.tag&markBit)
+}
+
+func (b *block) hashSlot(store *Store, slot *Slot) checksum {
+	var record Record
+	b.readRecord(store, slot, &record)
+	return hashRecord(&record) + hashMark(slot)
+}
+
+func (b *block) computeChecksum(store *Store) (sum checksum) {
+	slots := store.slots.Get(b.slots)
+	for index := range slots {
+		sum += b.hashSlot(store, &slots[index])
+	}
+	return sum
+}
+
+// hashContent returns the hash of a block whose records have the checksum sum. It reads none of them.
+func (b *block) hashContent(sum checksum) uint64 {
+	return digest.HashPair(b.lower.High, b.lower.Low) + digest.HashPair(b.markGeneration, uint64(b.slots.Length)<<32|uint64(sum))
+}
+
+// HashRow implements writeback.Hasher.
+func (p *page) HashRow() uint64 {
+	prefix := digest.HashPair(binary.LittleEndian.Uint64(p.prefix[:]), uint64(binary.LittleEndian.Uint32(p.prefix[8:])))
+	return digest.HashPair(prefix+digest.HashPair(p.upper.High, p.upper.Low), p.hashContent(p.checksum))
+}
+
+// Hash returns the hash of what Tree.Append appends, in O(1).
+func (r *Root) Hash() uint64 {
+	return digest.HashPair(r.tail.hashContent(r.checksum), r.markGeneration)
+}
+
+func (c Cursor) getChecksum() *checksum {
+	if c.page != nil {
+		return &c.page.checksum
+	}
+	return &c.tree.checksum
+}
+
+// requireChecksum panics with rows.MemoryDamage if the records of a page of the tree prefix have another sum than expected.
+func requireChecksum(actual, expected checksum, prefix Prefix) {
+	if actual != expected {
+		panic(rows.MemoryDamage{Key: append([]byte(nil), prefix[:]...)})
+	}
+}
+
+// VerifyPage panics with rows.MemoryDamage if the page that covers key does not have its checksum. It returns the
+// page's exclusive upper bound.
+func (t Tree) VerifyPage(key Key) (upper Key) {
+	cursor := t.findPage(key)
+	if requireChecksum(cursor.getBlock().computeChecksum(t.store), *cursor.getChecksum(), t.prefix); cursor.page == nil {
+		return Key{math.MaxUint64, math.MaxUint64}
+	}
+	return cursor.page.upper
+}
