@@ -127,10 +127,8 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 		p.ticketSteps = append(p.ticketSteps, &step{timestamp: s.timestamp, record: record.CloneVT(), call: s.call, isAfterUpgrade: s.isAfterUpgrade})
 	}
 	p.collectCreatedItems(s)
-	if session := newSessionID(record.Session); session.location != 0 && s.call != nil {
-		if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
-			p.reportStep(PromiseFencing, s, "it was sent after its session was revoked by %v", p.describeCall(revocation))
-		}
+	if session := newSessionID(record.Session); session.location != 0 {
+		p.checkSessionCommit(s, session)
 	}
 	if s.action != nil {
 		p.routeAction(s.action)

@@ -209,7 +209,8 @@ func (c *randomCaller) buildSessionRequest() *meridianv1.Request {
 	case session != nil && c.isDrawn(40):
 		return &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
 	}
-	return &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 1000}}}
+	open := &meridianv1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 1000, AcceptPartialFence: c.isDrawn(30)}
+	return &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}
 }
 
 func (c *randomCaller) buildRead() *meridianv1.Request {

@@ -42,7 +42,51 @@ var lookupCorruptions = []corruption{
 	}},
 }
 
+// commitAfterPartialFence commits "revoked loot" without a revocation in the history. No open then claims a complete fence.
+func (s *scenario) commitAfterPartialFence() {
+	s.commitLoot("revoked loot")
+	s.deleteRecords(func(record *meridianv1.TransactionRecord) bool {
+		return record.Kind == ".revocation" && record.Effects[0].Counterparty == s.getAction("revoked loot").Session.Location
+	})
+	request, response := s.getEvents("reopen")
+	request.Request.GetOpenSession().AcceptPartialFence = true
+	response.Response.Session.UnconfirmedShards, response.Response.Session.FencedIncarnation = []uint32{1}, 0
+}
+
+// refuseRenewalAtReopen turns "renewal after close" into one of the session that "reopen" replaces, at the time of that call.
+func (s *scenario) refuseRenewalAtReopen() {
+	request, response := s.getEvents("renewal after close")
+	openRequest, openResponse := s.getEvents("reopen")
+	request.Request.GetRenewSession().Session = s.getAction("revoked loot").Session
+	request.Time, response.Time, response.Response.Timestamp = openRequest.Time, openResponse.Time, openResponse.Response.Timestamp
+}
+
 var sessionCorruptions = []corruption{
+	{name: "OpenSession succeeds with an unconfirmed shard", expected: checker.PromiseFencing, isOnlyPromise: true, evidence: "without accept_partial_fence", apply: func(s *scenario) {
+		s.getResponse("reopen").Session.UnconfirmedShards = []uint32{1}
+	}},
+	{name: "an earlier release opens with an unconfirmed shard", mayBeUpgraded: true, apply: func(s *scenario) {
+		s.getResponse("reopen").Session.UnconfirmedShards = []uint32{1}
+		for _, event := range s.events {
+			if result := event.Response.GetSession(); result != nil {
+				result.FencedIncarnation = 0
+			}
+		}
+	}},
+	{name: "a session commits after it was named in fenced_incarnation", expected: checker.PromiseFencing, evidence: "its session was revoked", apply: func(s *scenario) {
+		s.commitAfterPartialFence()
+		s.getResponse("reopen").Session.FencedIncarnation = 1
+	}},
+	{name: "a session commits after code 301", expected: checker.PromiseFencing, evidence: "was sent after its session was revoked", apply: func(s *scenario) {
+		s.commitAfterPartialFence()
+		s.refuseRenewalAtReopen()
+	}},
+	{name: "an action in flight commits after code 301", expected: checker.PromiseFencing, evidence: "committed after its session was revoked", apply: func(s *scenario) {
+		s.commitAfterPartialFence()
+		s.refuseRenewalAtReopen()
+		s.overlapCall("revoked loot", "reopen")
+	}},
+	{name: "a session commits on a shard that its replacement did not wait for", apply: (*scenario).commitAfterPartialFence},
 	{name: "CloseSession succeeds with an unconfirmed shard", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("close").Session.UnconfirmedShards = []uint32{1}
 	}},

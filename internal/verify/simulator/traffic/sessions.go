@@ -14,9 +14,15 @@ type location struct {
 	// session is the latest that was opened, or nil. isLive is false once it is known to have ended.
 	session *meridianv1.Session
 	isLive  bool
+	// waitingOpen is the latest open that ended without a result, or nil.
+	waitingOpen *meridianv1.Request
 }
 
 func (c *Clients) drawLocation() *location { return c.locations[c.random.IntN(len(c.locations))] }
+
+func newRenewal(session *meridianv1.Session) *meridianv1.Request {
+	return &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
+}
 
 // maintainSession renews the session of l, or opens the next one, until the clients stop.
 func (c *Clients) maintainSession(l *location) {
@@ -26,8 +32,7 @@ func (c *Clients) maintainSession(l *location) {
 	if session := l.session; !l.isLive {
 		c.openSession(l)
 	} else {
-		renewal := &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
-		c.sendOnce(renewal, func(response *meridianv1.Response) {
+		c.sendOnce(newRenewal(session), func(response *meridianv1.Response) {
 			if getClass(response) == classFenced && l.session == session {
 				l.isLive = false
 			}
@@ -37,9 +42,20 @@ func (c *Clients) maintainSession(l *location) {
 }
 
 func (c *Clients) openSession(l *location) {
+	if previous := l.session; previous != nil && c.drawChance(0.5) {
+		// The replaced instance is still running.
+		c.runAfter(c.Environment.DrawDuration(0, renewalInterval), func() { c.sendOnce(newRenewal(previous), func(*meridianv1.Response) {}) })
+	}
 	open := &meridianv1.OpenSession{Location: l.id, RequestId: c.drawRequestID(), TimeoutMs: []uint32{500, 1500, 10_000}[c.random.IntN(3)]}
 	request := &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}
+	if l.waitingOpen != nil && c.drawChance(0.7) {
+		request = l.waitingOpen.CloneVT()
+	}
+	l.waitingOpen, request.GetOpenSession().AcceptPartialFence = nil, c.drawChance(0.3)
 	learnSession := func(response *meridianv1.Response) {
+		if getClass(response) == classUnknown {
+			l.waitingOpen = request
+		}
 		if session := response.GetSession().GetSession(); session.GetIncarnation() > l.session.GetIncarnation() {
 			l.session, l.isLive = session, true
 		}
