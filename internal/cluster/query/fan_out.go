@@ -62,7 +62,7 @@ func (s *Service) queryShardWithRetries(ctx context.Context, to target, request 
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		if err == nil || time.Since(firstFailure) > retryTimeout || s.sleep(ctx, retryInterval) != nil {
+		if err == nil || isCredentialRefused(err) || time.Since(firstFailure) > retryTimeout || s.sleep(ctx, retryInterval) != nil {
 			return reply, err
 		}
 		if convertError(err).Code == meridianv1.Code_CODE_DEADLINE_EXCEEDED {

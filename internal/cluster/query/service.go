@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -184,6 +185,9 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 		}
 	}
 	for index, status := range sink.statuses {
+		if status == routing.StatusCredentialRevoked {
+			return nil, requestError{shard.NewRevokedCredentialError()}
+		}
 		if status != routing.StatusAnswered {
 			return nil, newError(cmp.Or(statusCodes[status], meridianv1.Code_CODE_UNAVAILABLE), "the shard of slot %d did not answer the query", calls[index].Slot)
 		}
@@ -200,6 +204,8 @@ type target struct {
 	account uint64
 	// timestamp is that of command.BarrierAdvance and command.BarrierClosed.
 	timestamp int64
+	// revokedID is the credential of command.BarrierRevoked.
+	revokedID uint64
 }
 
 func makeSlotTarget(slot command.Slot) target {
@@ -213,7 +219,8 @@ func makeAccountTarget(account uint64) target {
 
 func (s *Service) queryShard(ctx context.Context, to target, request shardRequest) (*shardReply, error) {
 	query := command.Command{
-		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: uint64(to.timestamp), Payload: request.encode(),
+		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: cmp.Or(to.revokedID, uint64(to.timestamp)),
+		CredentialID: routing.GetCredentialID(ctx), Payload: request.encode(),
 	}
 	payloads, err := s.submitCalls(ctx, routing.Call{Slot: to.slot, Class: to.class, Payload: query.Append(make([]byte, 0, 128))})
 	if err != nil {
@@ -253,6 +260,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 			return nil, requestError{refusal}
 		}
 		compiled.IncludeFeeBooks()
+		compiled.CredentialID = routing.GetCredentialID(ctx)
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}

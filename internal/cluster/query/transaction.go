@@ -21,9 +21,9 @@ func (s *Service) getTransaction(ctx context.Context, request *meridianv1.GetTra
 }
 
 // EncodeRequestLookup returns the query, for the shard of actor, of the records that it has of requestID.
-func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier command.Barrier) []byte {
+func EncodeRequestLookup(actor uint64, requestID command.RequestID, credentialID uint64, barrier command.Barrier) []byte {
 	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
-	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Barrier: barrier, Payload: request.encode()}
+	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Barrier: barrier, CredentialID: credentialID, Payload: request.encode()}
 	if barrier == command.BarrierAccount {
 		lookup.Actor = actor
 	}

@@ -39,6 +39,8 @@ const (
 	StatusWrongShard
 	// StatusOverloaded means that a queue was full and the command was not logged, or changes nothing.
 	StatusOverloaded
+	// StatusCredentialRevoked means that the shard refused a read or a query for its command.Command.CredentialID.
+	StatusCredentialRevoked
 	// StatusNoQuorum means that the shard has had no reachable leader for longer than an election takes.
 	StatusNoQuorum
 	// StatusUnavailable means that the leader changed or became unreachable, or that a wait timed out.

@@ -48,7 +48,21 @@ func (u *CredentialUsage) HasCapacity(caller Caller, resourceID uint32, totalAmo
 	return totalAmount < limit.Base || totalAmount+u.GetAmount(caller, resourceID) < limit.Base+limit.Reserve
 }
 
-type callerKey struct{}
+type (
+	callerKey       struct{}
+	credentialIDKey struct{}
+)
+
+// WithCredentialID returns a context whose reads and queries a shard refuses once it has revoked credentialID.
+func WithCredentialID(ctx context.Context, credentialID uint64) context.Context {
+	return context.WithValue(ctx, credentialIDKey{}, credentialID)
+}
+
+// GetCredentialID returns the argument of WithCredentialID, or 0.
+func GetCredentialID(ctx context.Context) uint64 {
+	credentialID, _ := ctx.Value(credentialIDKey{}).(uint64)
+	return credentialID
+}
 
 // WithCaller returns a context for the queries of caller.
 func WithCaller(ctx context.Context, caller Caller) context.Context {

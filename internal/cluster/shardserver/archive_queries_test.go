@@ -42,7 +42,7 @@ func TestQueryReleasesItsWorkerBeforeItReadsTheArchive(t *testing.T) {
 	sink := new(lookupCounter)
 	server.Submit([]routing.Call{{
 		Slot: command.AccountSlot(account), Class: routing.ClassInteractive, Deadline: maxDeadline, Sink: sink,
-		Payload: query.EncodeRequestLookup(account, command.RequestID(mint.GetAction().RequestId), command.BarrierNone),
+		Payload: query.EncodeRequestLookup(account, command.RequestID(mint.GetAction().RequestId), 0, command.BarrierNone),
 	}})
 	if c.environment.RunFor(time.Second); readCount == 0 || sink.foundCount != 1 || server.backgroundCount.Load() != 0 {
 		t.Errorf("%d records were found in %d reads, and %d sources are open; expected 1, at least 1 and 0", sink.foundCount, readCount, server.backgroundCount.Load())

@@ -27,7 +27,7 @@ type requestLookup struct {
 }
 
 func (l *requestLookup) makeQuery() routing.Call {
-	payload := query.EncodeRequestLookup(l.command.Actor, l.command.RequestID, l.barrier)
+	payload := query.EncodeRequestLookup(l.command.Actor, l.command.RequestID, l.command.CredentialID, l.barrier)
 	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Caller: l.call.Caller, Deadline: l.call.Deadline, Payload: payload, Sink: l}
 }
 

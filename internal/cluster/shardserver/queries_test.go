@@ -21,7 +21,7 @@ func TestQueryThatExpiresWhileItWaitsIsNotRun(t *testing.T) {
 	server, account, sink := c.groups[owner.Shard].server, c.newAccount(owner.Slots), new(statusSink)
 	server.options.QueryLimiter = newSaturatedLimiter()
 	for _, timeout := range []time.Duration{time.Second, time.Minute} {
-		payload := query.EncodeRequestLookup(account, command.RequestID{1}, command.BarrierNone)
+		payload := query.EncodeRequestLookup(account, command.RequestID{1}, 0, command.BarrierNone)
 		c.Submit([]routing.Call{{Slot: command.AccountSlot(account), Deadline: c.runtime.MonotonicTime() + timeout, Payload: payload, Sink: sink}})
 	}
 	c.environment.RunFor(2 * time.Second)

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 // queueRetryMilliseconds is the least delay before the retry of a request that a queue has refused.
@@ -36,6 +37,7 @@ var (
 	queueDelayResponse   = encodeQueueFailure("the request waited too long in the node's queue")
 	unreadOutputResponse = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection, its credential or the node has too many unread responses"))
 	overloadedResponse   = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the shard's queue is full"))
+	revokedResponse      = encodeFailure(shard.NewRevokedCredentialError())
 	noQuorumResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_NO_QUORUM, "the shard has no reachable majority"))
 	deadlineResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_DEADLINE_EXCEEDED, "timeout_ms passed before the shard answered"))
 	unavailableResponse  = encodeFailure(newFailure(meridianv1.Code_CODE_UNAVAILABLE, "the shard's leader changed or did not answer"))
@@ -46,6 +48,8 @@ func getStatusResponse(status routing.Status) []byte {
 	switch status {
 	case routing.StatusOverloaded:
 		return overloadedResponse
+	case routing.StatusCredentialRevoked:
+		return revokedResponse
 	case routing.StatusNoQuorum:
 		return noQuorumResponse
 	case routing.StatusDeadlineExceeded:

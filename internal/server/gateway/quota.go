@@ -156,7 +156,7 @@ func newQuotaLookup(sink routing.Sink, compiled *command.Command, failure *merid
 		Type: compiled.Type, Actor: compiled.Actor, RequestID: compiled.RequestID, Fingerprint: compiled.Fingerprint, Session: compiled.Session,
 	}}
 	// The barrier waits for an earlier attempt that holds the actor: a handed-off one is answered before it is logged.
-	return lookup, query.EncodeRequestLookup(compiled.Actor, compiled.RequestID, command.BarrierAccount)
+	return lookup, query.EncodeRequestLookup(compiled.Actor, compiled.RequestID, compiled.CredentialID, command.BarrierAccount)
 }
 
 // DeliverReply implements routing.Sink.
