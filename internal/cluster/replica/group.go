@@ -159,9 +159,7 @@ func (g *group) handleMessage(m *message) {
 	case m.kind == messageRemoval:
 		g.handleRemoval(m.configuration)
 	case g.isSuspect:
-		if isHeartbeat {
-			g.recovery.leader = m.from
-		}
+		g.recovery.observeSender(m)
 	case m.kind == messageRaft:
 		g.handleRaftMessage(m.raft, m.annotation)
 	case m.kind == messageMissing:

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -58,8 +60,8 @@ type recoveryState struct {
 	isFenceComplete bool
 	configuration   configuration
 	retryCount      int
-	// leader sent the last heartbeat. It is probed too, because all voters of configuration may have been replaced.
-	leader ID
+	// contact sent the last heartbeat or pre-vote request. It is probed too, because all voters of configuration may have been replaced.
+	contact ID
 	// responders, trustedResponders and highestEntry cover the replies of the present round.
 	responders, trustedResponders []ID
 	highestEntry                  entryID
@@ -84,6 +86,13 @@ func (g *group) getAwaitedVoters() []ID {
 	return slices.DeleteFunc(slices.Clone(g.recovery.configuration.voters), func(id ID) bool {
 		return id == g.replica || slices.Contains(g.recovery.responders, id)
 	})
+}
+
+// observeSender takes each message that a suspect replica drops. A group that needs its vote has no leader to send a heartbeat.
+func (r *recoveryState) observeSender(m *message) {
+	if m.kind == messageRaft && (m.raft.GetType() == raftpb.MsgHeartbeat || m.raft.GetType() == raftpb.MsgPreVote) {
+		r.contact = m.from
+	}
 }
 
 func (r *recoveryState) hasTrustedQuorum() bool {
@@ -113,8 +122,8 @@ func (g *group) advanceRecovery() {
 		r.retryCount++
 		// A voter that has answered is asked again, because it may since have committed an entry or removed a silent voter.
 		recipients := r.configuration.voters
-		if r.leader != 0 && !r.configuration.hasVoter(r.leader) {
-			recipients = append(slices.Clone(recipients), r.leader)
+		if r.contact != 0 && !r.configuration.hasVoter(r.contact) {
+			recipients = append(slices.Clone(recipients), r.contact)
 		}
 		for _, id := range recipients {
 			if id != g.replica {

@@ -99,3 +99,29 @@ func TestPowerLossOfAllNodesAtAnyStepOfARebuildLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The group has two voters, so it has no leader that could tell the suspect one of the other.
+func TestSuspectReplicaFindsItsGroupThroughACandidate(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	n := c.nodes[2]
+	image := n.Disk().SaveImage()
+	c.setPlacement(3, 4)
+	c.waitUntilReplicated(c.nodes[2:]...)
+	c.cutPower(c.nodes[:3]...)
+	n.Disk().RestoreImage(image)
+	c.waitUntil("the group has no leader", func() bool { return findLeader(c.nodes) == nil })
+	c.startNodes(n)
+	c.writeValues(1)
+}
+
+func TestLostVoterIsRemovedThroughAJointConfiguration(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	lost, g := c.nodes[2], c.nodes[0].host.groups[0]
+	c.cutPower(lost)
+	lost.Disk().Wipe()
+	c.startNodes(lost)
+	c.waitUntil("the voters change", func() bool { return g.configuration.isJoint() || len(g.configuration.voters) != 3 })
+	if !slices.Equal(g.configuration.leaving, []ID{InitialID(3)}) || len(g.configuration.joining) > 0 {
+		t.Fatalf("configuration %+v, expected a joint one that only replica 3.1 leaves", g.configuration)
+	}
+}
