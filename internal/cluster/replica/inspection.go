@@ -63,16 +63,20 @@ type MessageInfo struct {
 	Entry EntryID
 	// TransferID identifies a snapshot.
 	TransferID uint64
+	// ChangeIndex is the index of the last change of the configuration in an append, or 0.
+	ChangeIndex uint64
 }
 
 // InspectFrame calls visit for each message of frame that has a MessageType and is not a rejection.
 func InspectFrame(frame []byte, visit func(MessageInfo)) error {
 	return decodeFrame(frame, func(m message) {
-		info := MessageInfo{inspectedKinds[m.kind], m.group, m.from, m.to, m.term, exportEntryID(m.entry), m.number}
+		info := MessageInfo{inspectedKinds[m.kind], m.group, m.from, m.to, m.term, exportEntryID(m.entry), m.number, 0}
 		if m.kind == messageRaft && !m.raft.GetReject() {
 			info.Type, info.Entry = inspectedRaftTypes[m.raft.GetType()], EntryID{m.raft.GetLogTerm(), m.raft.GetIndex()}
-			if entries := m.raft.GetEntries(); len(entries) > 0 {
-				info.Entry = exportEntryID(getEntryID(entries[len(entries)-1]))
+			for _, entry := range m.raft.GetEntries() {
+				if info.Entry = exportEntryID(getEntryID(entry)); entry.GetType() != raftpb.EntryNormal {
+					info.ChangeIndex = entry.GetIndex()
+				}
 			}
 		}
 		if info.Type != "" {
@@ -104,6 +108,8 @@ type DurableReplica struct {
 	Floor, LastEntry EntryID
 	// CheckpointIndex is a lower bound of the index of the machine's durable state.
 	CheckpointIndex uint64
+	// ReleasedIndex is that of the last entry that the log is recorded to have dropped.
+	ReleasedIndex uint64
 
 	log *entryLog
 }
@@ -125,7 +131,7 @@ func (m *LogMirror) GetReplica(group GroupID) DurableReplica {
 	return DurableReplica{
 		Replica: stored.replica, Vote: ID(stored.hardState.vote), Term: stored.hardState.term, IsSuspect: stored.isSuspect,
 		Floor: exportEntryID(stored.floor), LastEntry: exportEntryID(stored.log.getLastEntry()),
-		CheckpointIndex: max(stored.checkpointIndex, stored.initial.index), log: &stored.log,
+		CheckpointIndex: max(stored.checkpointIndex, stored.initial.index), ReleasedIndex: m.state.logBases[group].index, log: &stored.log,
 	}
 }
 

@@ -1,6 +1,10 @@
 package simulator
 
-import "github.com/dovetailforge/meridian/internal/cluster/replica"
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
 
 type observedConfiguration struct {
 	index   uint64
@@ -17,12 +21,12 @@ func (o *sendObserver) checkConfigurations() {
 			continue
 		}
 		commonCount, joiningCount, leavingCount := countVoters(status.Members)
-		if voterCount := commonCount + max(joiningCount, leavingCount); voterCount > s.replicaCount && !s.observer.skipsEntries {
-			s.fail("group %d: a voter set has %d voters, expected at most %d: %+v", status.Group, voterCount, s.replicaCount, status.Members)
+		if voterCount := commonCount + max(joiningCount, leavingCount); voterCount > s.replicaCount+s.growthCount && !s.observer.skipsEntries {
+			s.fail("group %d: a voter set has %d voters, expected at most %d: %+v", status.Group, voterCount, s.replicaCount+s.growthCount, status.Members)
 		}
 		isJoint := joiningCount+leavingCount > 0
 		if o.configurations[status.Group] = (observedConfiguration{status.ConfigurationIndex, isJoint}); isJoint {
-			s.counts["joint configuration"]++
+			s.counts[fmt.Sprintf("joint configuration of %d and %d voters", commonCount+leavingCount, commonCount+joiningCount)]++
 			s.observer.reportTrigger(triggerJointStart, o.node)
 		} else if previous.isJoint {
 			s.observer.reportTrigger(triggerJointEnd, o.node)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -85,7 +86,7 @@ func (f *faultInjector) corruptMachines(target *node) {
 	if f.countNodesWithLostState() > 0 {
 		return
 	}
-	if !f.isHealthy() {
+	if !f.isHealthy() || f.hasReplicaBeyondLog() {
 		f.scheduleDuringFaults(50*time.Millisecond, func() { f.corruptMachines(target) })
 		return
 	}
@@ -103,6 +104,17 @@ func (f *faultInjector) corruptMachines(target *node) {
 			}
 		}
 	}
+}
+
+// hasReplicaBeyondLog reports whether a member needs an entry that its leader's log has dropped. It can count as caught up for a second more.
+func (f *faultInjector) hasReplicaBeyondLog() bool {
+	for group, leader := range f.findLeaders() {
+		stored := f.getNode(leader.Replica.Node()).checker.Mirror.GetReplica(group)
+		if slices.ContainsFunc(leader.Members, func(member replica.MemberStatus) bool { return member.MatchIndex < stored.ReleasedIndex }) {
+			return true
+		}
+	}
+	return false
 }
 
 // machineRootPattern matches the files that a machine reads whenever it opens.
@@ -136,6 +148,10 @@ func (f *faultInjector) stopForDamage(n *node) {
 	} else {
 		f.killProcess(n)
 	}
+	f.recordStateLoss(n)
+}
+
+func (f *faultInjector) recordStateLoss(n *node) {
 	f.logger.Warn("damage disk", "node", n.ID())
 	f.counts["state loss"]++
 	n.hasLostState, n.intactChecker, f.lastStateLoss = true, nil, f.Now()

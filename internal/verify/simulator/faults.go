@@ -52,6 +52,7 @@ var faults = []fault{
 	{"interrupted-recovery", (*faultInjector).interruptRecovery},
 	{"interrupted-new-group", (*faultInjector).interruptNewGroup},
 	{"interrupted-move", (*faultInjector).interruptMove},
+	forgottenChangeFault,
 }
 
 // membershipChange is enabled more often than the other faults, because it stands for several operations.
@@ -88,6 +89,9 @@ func newFaultInjector(s *simulation) *faultInjector {
 	}
 	if _, isLedger := s.system.(*ledgerSystem); isLedger && s.DrawChance(0.4) {
 		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{interruptedHandoff}, 1+len(injector.enabledFaults)/4)...)
+	}
+	if _, isReplica := s.system.(*replicaSystem); isReplica && s.DrawChance(0.2) {
+		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{forgottenChangeFault}, len(injector.enabledFaults))...)
 	}
 	return injector
 }

@@ -20,6 +20,8 @@ type logObserver struct {
 	// groupIDs lists the keys of groups in the order of their creation.
 	groupIDs         []replica.GroupID
 	triggeredActions []triggeredAction
+	// sentMessage is the message whose sending is being reported as a trigger.
+	sentMessage replica.MessageInfo
 	// onNewEntry, if set, receives each entry when the first replica applies it.
 	onNewEntry func(id replica.GroupID, index uint64, data []byte)
 	// skipsEntries is true if the logs began before the simulation.

@@ -35,6 +35,9 @@ type counterGroup struct {
 
 func newReplicaSystem(s *simulation) *replicaSystem {
 	r := &replicaSystem{simulation: s, tuning: s.drawTuning()}
+	if len(s.nodes) == s.replicaCount+2 && s.replicaCount == 3 && s.DrawChance(0.6) {
+		s.growthCount = 2
+	}
 	for index := range 1 + s.random.IntN(3) {
 		r.groups = append(r.groups, &counterGroup{
 			id: replica.GroupID(index + 1), placement: r.drawPlacement(),
@@ -46,7 +49,7 @@ func newReplicaSystem(s *simulation) *replicaSystem {
 
 func (r *replicaSystem) drawPlacement() []platform.NodeID {
 	var placement []platform.NodeID
-	for _, index := range r.random.Perm(len(r.nodes))[:r.replicaCount] {
+	for _, index := range r.random.Perm(len(r.nodes))[:r.replicaCount+r.growthCount*r.random.IntN(2)] {
 		placement = append(placement, r.nodes[index].ID())
 	}
 	return placement
@@ -116,6 +119,9 @@ func (r *replicaSystem) changeMembership() {
 func (r *replicaSystem) isPlacementComplete() bool {
 	leaders := r.findLeaders()
 	for _, group := range r.groups {
+		if len(leaders[group.id].Members) != len(group.placement) {
+			return false
+		}
 		for _, id := range group.placement {
 			if !hasMemberOn(leaders[group.id], id) {
 				return false

@@ -14,7 +14,10 @@ var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
 var requiredCounts = map[Target][]string{
 	TargetReplica: {
 		"write", "read", "state loss", "fault power-loss-during-io", "fault membership-change", "fault stalled-log", "fault stalled-election",
-		"trigger vote request", "trigger election", "trigger probe reply", "trigger checkpoint",
+		"trigger vote request", "trigger election", "trigger probe reply", "trigger checkpoint", "old disk after a change",
+		"joint configuration of 2 and 3 voters", "joint configuration of 3 and 2 voters", "joint configuration of 3 and 3 voters",
+		"joint configuration of 4 and 5 voters", "joint configuration of 5 and 4 voters", "joint configuration of 5 and 5 voters",
+		"joint configuration of 3 and 4 voters", "joint configuration of 5 and 3 voters",
 	},
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",

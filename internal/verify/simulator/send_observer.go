@@ -11,14 +11,15 @@ import (
 )
 
 // messageTriggers has the trigger that sending each type of message is.
-var messageTriggers = map[replica.MessageType]trigger{ // The other messages are sent all the time.
-	replica.MessagePreVoteRequest: triggerPreVoteRequest,
-	replica.MessageVoteRequest:    triggerVoteRequest,
-	replica.MessageVote:           triggerVote,
-	replica.MessageTransfer:       triggerTransfer,
-	replica.MessageProbeReply:     triggerProbeReply,
-	replica.MessageSnapshotOffer:  triggerSnapshotOffer,
-	replica.MessageSnapshotDone:   triggerSnapshotDone,
+var messageTriggers = map[replica.MessageType]trigger{ // No fault waits for the other messages.
+	replica.MessageAcknowledgement: triggerAcknowledgement,
+	replica.MessagePreVoteRequest:  triggerPreVoteRequest,
+	replica.MessageVoteRequest:     triggerVoteRequest,
+	replica.MessageVote:            triggerVote,
+	replica.MessageTransfer:        triggerTransfer,
+	replica.MessageProbeReply:      triggerProbeReply,
+	replica.MessageSnapshotOffer:   triggerSnapshotOffer,
+	replica.MessageSnapshotDone:    triggerSnapshotDone,
 }
 
 // sendObserver is the platform.Network of a process. It checks each frame before the network gets it.
@@ -63,6 +64,9 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 
 func (o *sendObserver) checkMessage(m replica.MessageInfo) {
 	observer := o.simulation.observer
+	if observer.sentMessage = m; m.ChangeIndex != 0 {
+		observer.reportTrigger(triggerChangeSent, o.node)
+	}
 	if o.checker.CheckMessage(m) {
 		observer.reportTrigger(triggerElection, o.node)
 	} else if sent, exists := messageTriggers[m.Type]; exists {

@@ -81,12 +81,13 @@ type simulation struct {
 	trace  io.Writer
 	logger *slog.Logger
 
-	replicaCount int
-	nodes        []*node
-	system       system
-	observer     *logObserver
-	durability   *durability.Checker
-	outputs      *durability.OutputChecker
+	// replicaCount is the size of a placement. If growthCount is not 0, a placement can also have that many more nodes.
+	replicaCount, growthCount int
+	nodes                     []*node
+	system                    system
+	observer                  *logObserver
+	durability                *durability.Checker
+	outputs                   *durability.OutputChecker
 
 	counts           map[string]int
 	violation        error

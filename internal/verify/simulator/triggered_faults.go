@@ -28,6 +28,8 @@ const (
 	triggerSnapshotDone    trigger = "snapshot done"
 	triggerJointStart      trigger = "start of a joint configuration"
 	triggerJointEnd        trigger = "end of a joint configuration"
+	triggerChangeSent      trigger = "change of members sent"
+	triggerAcknowledgement trigger = "acknowledgement"
 )
 
 // triggeredAction waits for a trigger. run returns false to wait for the next one.

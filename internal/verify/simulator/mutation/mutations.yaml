@@ -48,6 +48,28 @@
     if len(change.Changes) == 0 {
       addChanges(raftpb.ConfChangeRemoveNode, subtractIDs(g.configuration.voters, voters))
     }
+- name: change-one-voter-directly
+  expected_violation: "another replica applied"
+  target: replica
+  file: internal/cluster/replica/membership.go
+  original: |-
+    g.submitChange(change)
+    }
+
+    // listDirectPromotions returns the learners that an entry after the configuration makes voters without a joint
+    // configuration. Only the logs of earlier releases have such entries.
+    func (g *group) listDirectPromotions() (promoted []ID) {
+  mutated: |-
+    if len(change.Changes) == 1 {
+      change.Transition = nil
+    }
+    g.submitChange(change)
+    }
+
+    func (g *group) listDirectPromotions() (promoted []ID) {
+    if true {
+      return nil
+    }
 - name: skip-history-fsync
   expected_violation: "liveness"
   target: ledger
