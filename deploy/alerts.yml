@@ -42,6 +42,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Node {{ $labels.instance }} does not know the cluster's time, so the shards that it leads commit nothing."}
+      - alert: MeridianClusterTimeUncertain
+        expr: meridian_cluster_time_uncertainty_seconds > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Node {{ $labels.instance }} knows the cluster's time only within {{ $value | humanizeDuration }}, and refuses what depends on it. `meridian status` has the remedy."}
       - alert: MeridianArchiveFailing
         expr: meridian_archive_failing == 1 or increase(meridian_archive_failures_total[5m]) > 10
         for: 5m

@@ -13,6 +13,7 @@ tests:
       - {series: 'meridian_group_damaged{instance="a", group="1"}', values: 0x80}
       - {series: 'meridian_clock_offset_seconds{instance="a"}', values: -0.1x80}
       - {series: 'meridian_cluster_time_unknown{instance="a"}', values: 1 0x79}
+      - {series: 'meridian_cluster_time_uncertainty_seconds{instance="a"}', values: 0 4 2.5 1 0x76}
       - {series: 'meridian_archive_failing{instance="a"}', values: 0x80}
       - {series: 'meridian_archive_failures_total{instance="a"}', values: 0x40 1x39}
       - {series: 'meridian_disk_available_bytes{instance="a"}', values: 1000000x80}
@@ -74,6 +75,7 @@ tests:
       - {series: 'meridian_clock_offset_seconds{instance="a"}', values: -2x80}
       - {series: 'meridian_clock_offset_seconds{instance="b"}', values: 31536000x80}
       - {series: 'meridian_cluster_time_unknown{instance="a"}', values: 1x80}
+      - {series: 'meridian_cluster_time_uncertainty_seconds{instance="b"}', values: 3600x80}
       - {series: 'meridian_archive_failing{instance="a"}', values: 1x80}
       - {series: 'meridian_archive_failures_total{instance="b"}', values: 0+15x80}
       - {series: 'meridian_disk_available_bytes{instance="a"}', values: 1000000-1000x80}
@@ -94,6 +96,7 @@ tests:
           - {labels: '{alertname="MeridianDamagedFile", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianClockOffset", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianClusterTimeUnknown", severity="page"}', value: 1}
+          - {labels: '{alertname="MeridianClusterTimeUncertain", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianArchiveFailing", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianDiskFillsWithinADay", severity="page"}', value: 2}
           - {labels: '{alertname="MeridianSlowDisk", severity="ticket"}', value: 1}

@@ -28,7 +28,8 @@ func newDevCommand() *cobra.Command {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q: flags for the nodes go after --", arguments[0])
 			}
-			options.NodeArguments = arguments
+			// The monotonic clocks of all nodes stand still while the machine sleeps.
+			options.NodeArguments = append([]string{"--accept-clock-steps"}, arguments...)
 			cluster, err := localcluster.Start(command.Context(), options)
 			if err != nil {
 				return err

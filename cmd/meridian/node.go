@@ -65,6 +65,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
 	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")
 	flags.DurationVar(&config.Scrub.Interval, "scrub-interval", scrub.DefaultInterval, "pause before each pass over the stored files")
+	flags.BoolVar(&config.AcceptsClockSteps, "accept-clock-steps", false, "follow every step of the system clocks without an operator, as on a development machine that sleeps")
 	flags.StringVar(&config.ProfileAddress, "pprof-listen", "", "loopback HOST:PORT at which to serve /debug/pprof/")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

@@ -21,6 +21,7 @@ func newNodeAdminCommands() []*cobra.Command {
 		newNodeStateCommand("activate", "Let a drained node receive replicas again", meridianv1.NodeState_NODE_STATE_ACTIVE),
 		newNodeStateCommand("remove", "Drain a node, live or dead, and remove it from the cluster for good", meridianv1.NodeState_NODE_STATE_REMOVING),
 		newConfirmDiskCommand(),
+		newAcceptClockStepCommand(),
 		newJoinTokenCommand(),
 	}
 }

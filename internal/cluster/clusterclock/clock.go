@@ -3,7 +3,8 @@
 // A node derives that time from its monotonic clock, so a jump of its system clock has no effect of its own.
 // Once a second it exchanges readings with a time server, which is the first node of the topology group that answers.
 // The server thereby has a sample of every system clock. It computes the median, and its replies distribute it.
-// See journal/cluster-clock.md.
+// If the clocks do not determine the time, a node has an interval that contains it: see estimate.
+// See journal/cluster-clock.md and journal/time-interval.md.
 package clusterclock
 
 import (
@@ -25,12 +26,17 @@ const (
 	MaxOffset = 500 * time.Millisecond
 	// SampleLifetime is how long a reading counts. A corrected clock may count as wrong for that long.
 	SampleLifetime = 5 * time.Second
-	// FallbackDelay is how long a starting cluster waits for the nodes that would determine the median.
-	FallbackDelay = 30 * time.Second
+	// MaxSlewDistance is the largest step of the median that the cluster's time follows without AcceptStep.
+	MaxSlewDistance = 5 * time.Second
+	// StartDelay is how long a starting node waits for an exact time once it has an interval. It covers the
+	// first exchanges of a healthy cluster, which may be slow.
+	StartDelay = 2 * pollInterval
 
 	// maxUncertainty is the widest interval that determines the cluster's time.
 	maxUncertainty = 500 * time.Millisecond
 	pollInterval   = time.Second
+	// slewDivisor is the monotonic time in which the cluster's time may gain or lose one unit.
+	slewDivisor = 10
 	// A node without the cluster's time polls faster, as far as a server can answer all nodes.
 	minStartPollInterval     = 25 * time.Millisecond
 	startPollIntervalPerNode = time.Millisecond
@@ -61,29 +67,33 @@ type Options struct {
 	// Network must not have started: New sets the handler of ServiceClock.
 	Network platform.Network
 	Logger  *slog.Logger
+	// AcceptsSteps makes the time follow a step of any size without AcceptStep. It is for a development cluster, whose
+	// machine sleeps or whose clock a test sets. Elsewhere, wrong clocks would put the timestamps ahead for good
+	// (journal/time-interval.md).
+	AcceptsSteps bool
 }
 
-// Clock is a platform.Runtime whose WallTime is the cluster's time. It is safe for concurrent use.
+// Clock is a platform.Runtime whose WallTime is the lower bound of the cluster's time. It is safe for concurrent use.
 type Clock struct {
 	platform.Runtime
 	options     Options
 	queue       platform.Queue
 	incarnation uint64
-	// origin is the cluster's time minus the monotonic time. It is valid once isKnown is set, which is final.
-	origin  atomic.Int64
-	isKnown atomic.Bool
+	// bounds is the result of estimate.getBounds, or nil until IsKnown.
+	bounds atomic.Pointer[interval]
 
 	mutex      sync.Mutex
 	membership Membership
 	peers      map[platform.NodeID]*peer
-	// medianTime is when this node last determined the median. confirmTime is when any node did, as far as origin reflects it.
-	medianTime, confirmTime time.Duration
-	// fallbackTime is when the fallback is due, or distantPast while too few nodes are up for it.
-	fallbackTime      time.Duration
-	failedPollCount   int
-	isReportedAsWrong bool
-	// isOriginStale is set from the detection of a suspend, which leaves origin too low, until origin is confirmed.
-	isOriginStale bool
+	estimate   estimate
+	// medianTime is when this node last confirmed the time with its own samples.
+	medianTime time.Duration
+	// unboundedTime is the last tick at which the estimate had no lower bound, and minorityTime the last at which the
+	// samples of the nodes with replicas gave none.
+	unboundedTime, minorityTime time.Duration
+	failedPollCount             int
+	// loggedStatus is the Status at the last call of logStatusChange.
+	loggedStatus Status
 	// roundTrips holds the durations of the latest exchanges, in a ring whose next element is at exchangeCount.
 	roundTrips    [16]time.Duration
 	exchangeCount int
@@ -110,7 +120,8 @@ func (p *peer) hasSample(now time.Duration) bool {
 func New(options Options) *Clock {
 	c := &Clock{
 		Runtime: options.Runtime, options: options, queue: options.Runtime.NewQueue("clock"), incarnation: options.Runtime.Random() | 1,
-		peers: map[platform.NodeID]*peer{}, medianTime: distantPast, confirmTime: distantPast, fallbackTime: distantPast,
+		peers: map[platform.NodeID]*peer{}, estimate: newEstimate(unbounded.low), medianTime: distantPast,
+		unboundedTime: options.Runtime.MonotonicTime(), minorityTime: options.Runtime.MonotonicTime(),
 	}
 	options.Network.Handle(platform.ServiceClock, c.receiveFrame)
 	return c
@@ -129,23 +140,36 @@ func (c *Clock) Start() { c.queue.Post(c.runTick) }
 // Close ends the polls.
 func (c *Clock) Close() { c.queue.Close() }
 
-// IsKnown reports whether the node has learned the cluster's time. Once true, it stays true.
-func (c *Clock) IsKnown() bool { return c.isKnown.Load() }
+// IsKnown reports whether the node has a lower bound of the cluster's time. Once true, it stays true.
+func (c *Clock) IsKnown() bool { return c.bounds.Load() != nil }
 
-// WallTime returns the cluster's time in Unix nanoseconds, or 0 until IsKnown. It may step in either direction.
-func (c *Clock) WallTime() int64 {
-	if !c.IsKnown() {
-		return 0
+// GetTimeBounds returns the interval that contains the cluster's time, in Unix nanoseconds. The bounds are equal
+// while the time is exact, and are 0 and math.MaxInt64 until IsKnown. They may step in either direction.
+func (c *Clock) GetTimeBounds() (earliestTime, latestTime int64) {
+	bounds := c.bounds.Load()
+	if bounds == nil {
+		return 0, math.MaxInt64
 	}
-	return c.origin.Load() + int64(c.MonotonicTime())
+	now := int64(c.MonotonicTime())
+	return max(1, bounds.low+now), max(1, min(bounds.high, math.MaxInt64-now)+now)
 }
 
-// GetOffset returns the system time minus the cluster's time, or 0 until IsKnown.
-func (c *Clock) GetOffset() time.Duration {
-	if !c.IsKnown() {
-		return 0
+// WallTime returns the earliestTime of GetTimeBounds.
+func (c *Clock) WallTime() int64 {
+	earliestTime, _ := c.GetTimeBounds()
+	return earliestTime
+}
+
+// publishBounds is called with mutex held, after each change of estimate.
+func (c *Clock) publishBounds(now time.Duration) {
+	bounds, previous := c.estimate.getBounds(), c.bounds.Load()
+	switch {
+	case !bounds.hasLowerBound():
+		c.unboundedTime = now
+	case previous == nil && bounds.low != bounds.high && now-c.unboundedTime < StartDelay:
+	case previous == nil || *previous != bounds:
+		c.bounds.Store(new(bounds))
 	}
-	return time.Duration(c.measureSystemOrigin().clamp(c.origin.Load()) - c.origin.Load())
 }
 
 // measureSystemOrigin bounds the system time minus the monotonic time. The thread may be preempted between the readings.
@@ -159,9 +183,15 @@ func (c *Clock) runTick() {
 	defer c.mutex.Unlock()
 	now := c.MonotonicTime()
 	maps.DeleteFunc(c.peers, func(_ platform.NodeID, p *peer) bool { return now-p.receiveTime > SampleLifetime })
-	c.applyMedian(now)
+	if c.estimate.addOwnMedian(c.computeMedian(now), c.measureSystemOrigin().low, now) {
+		c.medianTime = now
+	}
+	if c.estimate.slewOrigin(now); c.options.AcceptsSteps && c.estimate.getPendingStep(now) != 0 {
+		c.estimate.acceptStep(now)
+	}
+	c.publishBounds(now)
 	c.pollServers(now)
-	c.logOffsetChange()
+	c.logStatusChange(now)
 	delay := pollInterval
 	if !c.IsKnown() {
 		delay = min(delay, max(minStartPollInterval, time.Duration(len(c.membership.Nodes))*startPollIntervalPerNode))
@@ -169,51 +199,32 @@ func (c *Clock) runTick() {
 	c.queue.PostAfter(delay, c.runTick)
 }
 
-// applyMedian corrects origin with the samples that this node has.
-func (c *Clock) applyMedian(now time.Duration) {
+// computeMedian bounds the median with the samples that this node has. If a starting cluster has had too few for
+// SampleLifetime, the silent nodes without replicas do not count: they may have been drained and switched off.
+func (c *Clock) computeMedian(now time.Duration) interval {
 	samples := []interval{c.measureSystemOrigin()}
 	for _, node := range c.membership.Nodes {
 		if p := c.peers[node]; p.hasSample(now) {
 			samples = append(samples, p.systemOrigin)
 		}
 	}
-	median := boundMedian(samples, max(len(c.membership.Nodes), c.membership.ExpectedCount))
-	if c.restrictOrigin(median); median.isNarrow() {
-		c.medianTime, c.confirmTime, c.isOriginStale = now, now, false
+	bounds := boundMedian(samples, max(len(c.membership.Nodes), c.membership.ExpectedCount))
+	if bounds.hasLowerBound() || c.estimate.hasOrigin || c.membership.ExpectedCount > len(c.membership.Nodes) {
+		c.minorityTime = now
+		return bounds
 	}
-	if !c.IsKnown() && c.membership.ExpectedCount <= len(c.membership.Nodes) {
-		c.applyFallback(now, samples)
-	}
-}
-
-// applyFallback sets the time of a cluster that has started with too few agreeing clocks. It ignores the silent nodes
-// without replicas, and takes the lowest possible median: a time that is behind can be corrected, but one that is ahead is permanent.
-func (c *Clock) applyFallback(now time.Duration, samples []interval) {
 	clockCount := len(samples)
 	for _, node := range c.membership.Nodes {
 		if node != c.options.NodeID && !c.peers[node].hasSample(now) && c.membership.HasReplica(node) {
 			clockCount++
 		}
 	}
-	switch lowest := boundMedian(samples, clockCount).low; {
-	case lowest == unbounded.low:
-		c.fallbackTime = distantPast
-	case c.fallbackTime == distantPast:
-		c.fallbackTime = now + FallbackDelay
-	case now >= c.fallbackTime:
-		c.options.Logger.Warn("no majority of the clocks agrees: using the lowest time that a majority has reached", "clock_count", len(samples))
-		c.restrictOrigin(interval{lowest, lowest})
+	if reduced := boundMedian(samples, clockCount); !reduced.hasLowerBound() {
+		c.minorityTime = now
+	} else if now-c.minorityTime >= SampleLifetime {
+		return reduced
 	}
-}
-
-// restrictOrigin moves origin into bounds. The first origin needs narrow bounds, and is the system clock's if that is within them.
-func (c *Clock) restrictOrigin(bounds interval) {
-	if c.IsKnown() {
-		c.origin.Store(bounds.clamp(c.origin.Load()))
-	} else if bounds.isNarrow() {
-		c.origin.Store(bounds.clamp(c.measureSystemOrigin().low))
-		c.isKnown.Store(true)
-	}
+	return bounds
 }
 
 // pollServers polls the servers up to the first that works, so all nodes return to an earlier one when it recovers.
@@ -236,17 +247,4 @@ func (c *Clock) pollServers(now time.Duration) {
 			c.sendMessage(node, false)
 		}
 	}
-}
-
-func (c *Clock) logOffsetChange() {
-	offset := c.GetOffset()
-	switch isWrong := offset.Abs() > MaxOffset; {
-	case isWrong == c.isReportedAsWrong:
-		return
-	case isWrong:
-		c.options.Logger.Warn("the system clock differs from the cluster's time", "offset", offset)
-	default:
-		c.options.Logger.Info("the system clock agrees with the cluster's time again", "offset", offset)
-	}
-	c.isReportedAsWrong = !c.isReportedAsWrong
 }

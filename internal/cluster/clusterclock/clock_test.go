@@ -15,11 +15,12 @@ const year = 365 * 24 * time.Hour
 // testCluster is a simulated cluster whose first three nodes are the servers. Nodes are given by index.
 type testCluster struct {
 	*environment.Environment
-	t          *testing.T
-	nodes      []*environment.Node
-	clocks     []*Clock
-	membership Membership
-	frameCount int
+	t            *testing.T
+	nodes        []*environment.Node
+	clocks       []*Clock
+	membership   Membership
+	frameCount   int
+	acceptsSteps bool
 }
 
 type countingNetwork struct {
@@ -59,7 +60,7 @@ func (c *testCluster) startNode(index int) (suspendedTime *time.Duration) {
 	process, suspendedTime := c.nodes[index].Start(), new(time.Duration)
 	c.clocks[index] = New(Options{
 		NodeID: c.nodes[index].ID(), Runtime: suspendedRuntime{process, suspendedTime},
-		Network: countingNetwork{process, &c.frameCount}, Logger: slog.New(slog.DiscardHandler),
+		Network: countingNetwork{process, &c.frameCount}, Logger: slog.New(slog.DiscardHandler), AcceptsSteps: c.acceptsSteps,
 	})
 	c.clocks[index].SetMembership(c.membership)
 	c.clocks[index].Start()
@@ -114,13 +115,13 @@ func TestLargestMinorityOfWrongClocksHasNoEffect(t *testing.T) {
 				// The wrong clocks include the servers', and start long before the others.
 				jumpClocks(offset)
 				c.startNodes(0, wrongCount)
-				c.RunFor(FallbackDelay + 2*time.Second)
+				c.RunFor(32 * time.Second)
 				c.checkKnown(false)
 				c.startNodes(wrongCount, nodeCount)
 				c.runChecked(4*time.Second, 0, 20*time.Millisecond)
 				c.checkKnown(true)
 				for index, clock := range c.clocks {
-					if measured := clock.GetOffset(); ((measured - offset).Abs() < MaxOffset) != (index < wrongCount) {
+					if measured := clock.GetStatus().Offset; ((measured - offset).Abs() < MaxOffset) != (index < wrongCount) {
 						t.Fatalf("node %d reports offset %v; the first %d nodes have %v", index+1, measured, wrongCount, offset)
 					}
 				}
@@ -163,11 +164,12 @@ func TestBoundHoldsUnderRandomFaults(t *testing.T) {
 				limit := []time.Duration{time.Second, time.Minute, year}[random.IntN(3)]
 				c.nodes[wrongIndexes[index%len(wrongIndexes)]].JumpClock(c.DrawDuration(-limit, limit))
 			}
-			c.runChecked(c.DrawDuration(0, time.Second), 0, MaxError)
+			c.runBounded(c.DrawDuration(0, time.Second), MaxError)
 		}
 		c.Heal()
 		c.startNodes(0, nodeCount)
-		c.runChecked(10*time.Second, 0, MaxError)
+		c.runBounded(10*time.Second, MaxError)
+		c.runChecked(time.Second, 0, MaxError)
 		c.checkKnown(true)
 	}
 }
@@ -198,30 +200,19 @@ func TestTimeFollowsMajorityWithoutFirstServer(t *testing.T) {
 			node.JumpClock(offset)
 		}
 		c.RunFor(SampleLifetime)
+		if err := c.clocks[8].AcceptStep(offset); err != nil {
+			t.Fatal(err)
+		}
+		c.RunFor(2 * pollInterval)
 		c.runChecked(SampleLifetime, max(0, offset), 20*time.Millisecond)
 	}
 }
 
-func TestUndecidedStartFallsBackToLowerClock(t *testing.T) {
-	for _, offset := range []time.Duration{year, -year} {
-		c := newTestCluster(t, 1, 3)
-		c.nodes[0].JumpClock(offset)
-		c.startNodes(0, 2)
-		c.RunFor(FallbackDelay - time.Second)
-		c.checkKnown(false)
-		c.runChecked(3*time.Second, min(0, offset), 20*time.Millisecond)
-		c.checkKnown(true)
-		c.startNode(2)
-		c.RunFor(SampleLifetime)
-		c.runChecked(time.Second, 0, 20*time.Millisecond)
-	}
-}
-
-func TestFallbackIgnoresSilentNodesWithoutReplicas(t *testing.T) {
+func TestStartIgnoresSilentNodesWithoutReplicas(t *testing.T) {
 	c := newTestCluster(t, 1, 7)
 	c.membership.HasReplica = func(node platform.NodeID) bool { return node <= 3 }
 	c.startNodes(0, 3)
-	c.runChecked(FallbackDelay+time.Second, 0, 20*time.Millisecond)
+	c.runChecked(SampleLifetime+time.Second, 0, 20*time.Millisecond)
 	c.checkKnown(true)
 }
 
@@ -229,7 +220,7 @@ func TestNewClusterWaitsForExpectedNodes(t *testing.T) {
 	c := newTestCluster(t, 1, 2)
 	c.membership.ExpectedCount = 5
 	c.startNodes(0, 2)
-	c.RunFor(2 * FallbackDelay)
+	c.RunFor(time.Minute)
 	c.checkKnown(false)
 }
 

@@ -17,11 +17,15 @@ const maxMonotonicLag = 100 * time.Millisecond
 type message struct {
 	IsReply     bool
 	Incarnation uint64
-	// MonotonicTime, SystemTime and ClusterTime are the sender's. ClusterTime is 0 if it is unknown.
+	// MonotonicTime, SystemTime and ClusterTime are the sender's. ClusterTime is 0 if it has no origin.
 	MonotonicTime           time.Duration
 	SystemTime, ClusterTime int64
-	// ConfirmAge is the time since ClusterTime was confirmed by a median.
+	// ConfirmAge is the time since ClusterTime was confirmed by a median. IsDisputed is set if one has contradicted it since.
 	ConfirmAge time.Duration
+	IsDisputed bool
+	// MedianLow and MedianHigh bound the median at MonotonicTime, as of MedianAge earlier. They are 0 without a recent one.
+	MedianLow, MedianHigh int64
+	MedianAge             time.Duration
 	// EchoTime is a lower bound of the monotonic time of the receiver's process EchoIncarnation.
 	EchoIncarnation uint64
 	EchoTime        time.Duration
@@ -36,16 +40,19 @@ func (c *Clock) GetRoundTrip() time.Duration {
 
 // sendMessage is called with mutex held.
 func (c *Clock) sendMessage(destination platform.NodeID, isReply bool) {
-	now := c.MonotonicTime()
+	now, e := c.MonotonicTime(), &c.estimate
 	sent := message{
 		IsReply: isReply, Incarnation: c.incarnation, MonotonicTime: now,
-		SystemTime: c.Runtime.WallTime(), ClusterTime: c.WallTime(), ConfirmAge: min(now-c.confirmTime, -distantPast),
+		SystemTime: c.Runtime.WallTime(), ConfirmAge: min(now-e.confirmTime, -distantPast), IsDisputed: e.isDisputed,
+	}
+	if e.hasOrigin {
+		sent.ClusterTime = e.origin + int64(now)
+	}
+	if e.median.isRecent(now) {
+		sent.MedianLow, sent.MedianHigh, sent.MedianAge = e.median.bounds.low+int64(now), e.median.bounds.high+int64(now), now-e.median.time
 	}
 	if p := c.peers[destination]; p != nil {
 		sent.EchoIncarnation, sent.EchoTime = p.incarnation, now+time.Duration(p.monotonicOffset.low)
-	}
-	if c.isOriginStale {
-		sent.ClusterTime = 0
 	}
 	// The encoding of a struct of fixed size cannot fail.
 	frame, _ := binary.Append(nil, binary.LittleEndian, sent)
@@ -69,17 +76,12 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, hasEcho := c.MonotonicTime(), received.EchoIncarnation == c.incarnation
-	if c.hasMissedTime(source, &received, now) {
+	now := c.MonotonicTime()
+	hasMissedTime := c.hasMissedTime(source, &received, now)
+	if hasMissedTime {
 		// All that was measured against the monotonic clock is now too low.
 		clear(c.peers)
-		c.medianTime, c.confirmTime, c.isOriginStale, hasEcho = distantPast, distantPast, c.IsKnown(), false
-	}
-	boundOrigin := func(reading int64) interval {
-		if !hasEcho {
-			return interval{reading - int64(now), unbounded.high}
-		}
-		return interval{reading - int64(now), reading - int64(min(now, received.EchoTime))}
+		c.estimate, c.medianTime = newEstimate(c.estimate.getBounds().low), distantPast
 	}
 	p := c.peers[source]
 	isFirstFrame := p == nil
@@ -87,29 +89,75 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 		p = &peer{sampleTime: distantPast, serveTime: distantPast}
 		c.peers[source] = p
 	}
-	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, boundOrigin(int64(received.MonotonicTime)), now
-	if hasEcho {
-		// Only the echo bounds the age of a frame, which may have waited in a socket for any time.
-		if received.EchoTime >= p.sampleTime {
-			p.systemOrigin, p.sampleTime = boundOrigin(received.SystemTime), min(now, received.EchoTime)
-		}
-		c.roundTrips[c.exchangeCount%len(c.roundTrips)] = max(0, now-received.EchoTime)
-		c.exchangeCount++
-	}
-	if bounds := boundOrigin(received.ClusterTime); received.ClusterTime != 0 && bounds.isNarrow() {
-		confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
+	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, interval{int64(received.MonotonicTime - now), unbounded.high}, now
+	// Only the echo bounds the age of a frame, which may have waited in a socket for any time.
+	if received.EchoIncarnation == c.incarnation && !hasMissedTime {
+		c.recordSample(p, &received, now)
 		// A server that returns from a suspend learns of it only from the polls of the nodes that it knew before.
-		isServed := received.IsReply && now-confirmTime <= serverTimeout && (!isFirstFrame || !c.IsKnown())
-		if isServed {
-			p.serveTime = now
-		}
+		isTrustedReply := received.IsReply && (!isFirstFrame || !c.estimate.hasOrigin)
+		c.applyPeerTime(p, &received, isTrustedReply, now)
+		c.applyPeerMedian(&received, isTrustedReply, now)
+	}
+	c.publishBounds(now)
+	// After a suspend, the reply to this poll gives the time.
+	if !received.IsReply || hasMissedTime {
+		c.sendMessage(source, !hasMissedTime)
+	}
+}
+
+// boundOrigin bounds a reading of the sender minus the receiver's monotonic time. m must have an echo, and have arrived at now.
+func (m *message) boundOrigin(reading int64, now time.Duration) interval {
+	return interval{reading - int64(now), reading - int64(min(now, m.EchoTime))}
+}
+
+func (c *Clock) recordSample(p *peer, received *message, now time.Duration) {
+	p.monotonicOffset = received.boundOrigin(int64(received.MonotonicTime), now)
+	if received.EchoTime >= p.sampleTime {
+		p.systemOrigin, p.sampleTime = received.boundOrigin(received.SystemTime, now), min(now, received.EchoTime)
+	}
+	c.roundTrips[c.exchangeCount%len(c.roundTrips)] = max(0, now-received.EchoTime)
+	c.exchangeCount++
+}
+
+// applyPeerTime adopts received.ClusterTime if this node has none, or if it is better confirmed. A node that starts
+// adopts a disputed time too, so that restarts of one node after another accept no step.
+func (c *Clock) applyPeerTime(p *peer, received *message, isTrustedReply bool, now time.Duration) {
+	if received.ClusterTime == 0 {
+		return
+	}
+	e, bounds := &c.estimate, received.boundOrigin(received.ClusterTime, now)
+	if !bounds.isNarrow() {
+		e.peerOrigin = bounds
+		return
+	}
+	confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
+	isServed := isTrustedReply && !received.IsDisputed && now-confirmTime <= serverTimeout
+	if isServed {
+		p.serveTime = now
+	}
+	var isAdopted bool
+	switch {
+	case !e.hasOrigin:
+		isAdopted = true
+	case received.IsDisputed:
+	case e.isDisputed:
+		isAdopted = confirmTime >= e.disputeTime
+	default:
 		// A server that has a recent median ignores the times of its clients, which only repeat its earlier ones.
-		if isServed || !c.IsKnown() || now-c.confirmTime > serverTimeout && confirmTime > c.confirmTime {
-			c.restrictOrigin(bounds)
-			c.confirmTime, c.isOriginStale = max(c.confirmTime, confirmTime), false
-		}
+		isAdopted = isServed || now-e.confirmTime > serverTimeout && confirmTime > e.confirmTime
 	}
-	if !received.IsReply {
-		c.sendMessage(source, true)
+	if !isAdopted {
+		return
 	}
+	if e.adoptOrigin(bounds, c.measureSystemOrigin().low, confirmTime); received.IsDisputed {
+		e.startDispute(now)
+	}
+}
+
+func (c *Clock) applyPeerMedian(received *message, isTrustedReply bool, now time.Duration) {
+	if received.MedianHigh == 0 || !isTrustedReply && now-c.estimate.confirmTime <= serverTimeout {
+		return
+	}
+	bounds := received.boundOrigin(received.MedianLow, now).extend(received.boundOrigin(received.MedianHigh, now))
+	c.estimate.addMedian(median{bounds, min(now, received.EchoTime) - received.MedianAge}, now)
 }

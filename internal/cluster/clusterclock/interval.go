@@ -12,6 +12,13 @@ var unbounded = interval{math.MinInt64, math.MaxInt64}
 
 func (i interval) clamp(value int64) int64 { return max(i.low, min(value, i.high)) }
 
+func (i interval) hasLowerBound() bool { return i.low != unbounded.low }
+
+// extend returns the smallest interval that contains i and other.
+func (i interval) extend(other interval) interval {
+	return interval{min(i.low, other.low), max(i.high, other.high)}
+}
+
 // isNarrow reports whether the interval is at most maxUncertainty wide. The unsigned difference cannot overflow.
 func (i interval) isNarrow() bool { return uint64(i.high)-uint64(i.low) <= uint64(maxUncertainty) }
 

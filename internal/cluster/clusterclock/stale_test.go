@@ -60,7 +60,7 @@ func TestServerThatLostFramesInASuspendDoesNotSetOthersBack(t *testing.T) {
 
 func TestStartingNodeDoesNotTakeTheTimeOfAServerThatKnowsOfItsSuspend(t *testing.T) {
 	c, server := suspendFirstServer(t, 1, func(*testCluster) {})
-	if !c.RunUntil(func() bool { return server.confirmTime == distantPast }, 2*pollInterval) {
+	if !c.RunUntil(func() bool { return !server.estimate.hasOrigin }, 2*pollInterval) {
 		t.Fatal("the server has not detected its suspend")
 	}
 	for index := 1; index < 5; index++ {

@@ -283,7 +283,7 @@ func (s *Server) pollUntil(condition func() bool, task func()) {
 // before the call. It is safe on any goroutine.
 func (s *Server) GetLogPosition(done func(*meridianv1.ShardCut, error)) {
 	s.post(func() {
-		leadership, startTime := s.leadership, s.options.Runtime.WallTime()
+		leadership, startTime := s.leadership, s.getCutTime()
 		if leadership == 0 || s.options.IsTimeKnown != nil && !s.options.IsTimeKnown() {
 			done(nil, errNotLeader)
 			return
@@ -305,7 +305,7 @@ func (s *Server) describeCut() *meridianv1.ShardCut {
 	cut := &meridianv1.ShardCut{
 		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
 		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.isSealComplete(),
-		Index: s.appliedIndex, Time: s.options.Runtime.WallTime(),
+		Index: s.appliedIndex, Time: s.getCutTime(),
 	}
 	for _, counts := range s.shard.Channels().ListCounts() {
 		cut.Channels = append(cut.Channels, &meridianv1.ChannelCounts{

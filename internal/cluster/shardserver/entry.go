@@ -47,6 +47,8 @@ const (
 	inputGraceTick inputType = 9
 	// inputPing holds a shard that has no known leader.
 	inputPing inputType = 10
+	// inputLatestTime is the first input of an entry whose wall time is only a lower bound. It holds the upper bound.
+	inputLatestTime inputType = 20
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -68,6 +70,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputCheckpoint:   payloadNumber,
 	inputGraceTick:    payloadNumber,
 	inputPing:         payloadNumber,
+	inputLatestTime:   payloadNumber,
 }
 
 func appendEntryHeader(entry []byte, version byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -206,6 +209,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputGraceTick:
 		s.ticks.inFlight = false
 		s.shard.ApplyGraceTick(reader.Uint())
+	case inputLatestTime:
+		s.shard.SetLatestTime(int64(reader.Uint()))
 	case inputPing:
 		s.shard.PingShard(command.ShardID(reader.Uint()))
 	case inputElection:

@@ -83,6 +83,8 @@ type proposer struct {
 	sizer        entrySizer
 	// holdsBulk keeps bulk calls out of the log while unwritten changes exceed the memory limit.
 	holdsBulk atomic.Bool
+	// isRestored is lifecycle.isRestored at the start of the period of leadership.
+	isRestored atomic.Bool
 
 	mutex       sync.Mutex
 	leadership  replica.Leadership
@@ -97,6 +99,8 @@ type proposer struct {
 	committed               []routing.Call
 	// spareBuffers holds the memory of committed entries.
 	spareBuffers [][]byte
+	// hasProposed is true after the first entry of a period of leadership.
+	hasProposed bool
 	// isScheduled is true while a call of submitTask, which is submitBatches, is due.
 	isScheduled bool
 	submitTask  func()
@@ -237,7 +241,7 @@ func (p *proposer) hasCalls(class routing.Class) bool {
 }
 
 func (p *proposer) canPropose() bool {
-	if isTimeKnown := p.server.options.IsTimeKnown; isTimeKnown != nil && !isTimeKnown() {
+	if !p.hasUsableTime() {
 		return false
 	}
 	if len(p.entries) >= maxEntriesInFlight || len(p.proposed) >= maxPipelinedCallCount {
@@ -253,7 +257,7 @@ func (p *proposer) canPropose() bool {
 
 func (p *proposer) canConfirm() bool { return !p.isConfirming && len(p.reads) > 0 }
 
-// scheduleRound submits what has waited for Options.IsTimeKnown.
+// scheduleRound submits what has waited for hasUsableTime.
 func (p *proposer) scheduleRound() {
 	p.mutex.Lock()
 	p.scheduleAndUnlock()
@@ -308,7 +312,7 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 		entry, p.spareBuffers = p.spareBuffers[last], p.spareBuffers[:last]
 	}
 	entry = slices.Grow(entry, entryHeaderBytes+len(p.control)+size+inputOverheadBytes*(packetCount+len(calls)))
-	entry = append(appendEntryHeader(entry, p.server.version.getWritten().Formats().Entry, p.leadership, p.server.options.Runtime.WallTime()), p.control...)
+	entry = append(p.server.appendEntryStart(entry, p.leadership), p.control...)
 	for _, packet := range p.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
 	}
@@ -323,6 +327,7 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 	p.reads = slices.Delete(p.reads, 0, len(p.reads))
 	p.bulkThrottle.noteEntry(calls, p.server.options.Runtime.MonotonicTime())
 	p.server.group.Propose(p.leadership, entry)
+	p.hasProposed = true
 	return expired
 }
 
@@ -369,7 +374,7 @@ func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, propo
 		unlogged = append(unlogged, p.confirming...)
 	}
 	proposed = p.proposed
-	p.leadership, p.entries, p.isConfirming = leadership, nil, false
+	p.leadership, p.entries, p.isConfirming, p.hasProposed = leadership, nil, false, false
 	p.control, p.packets, p.proposed, p.reads, p.confirming, p.packetBytes = nil, nil, nil, nil, nil, 0
 	p.proposedReads, p.spareBuffers = nil, nil
 	clear(p.queued[:])

@@ -1,9 +1,7 @@
 package shardserver
 
 import (
-	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -128,8 +126,7 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 		return s.tryQuery(call, c)
 	case s.replies.isFull():
 		s.replies.add(call, routing.StatusOverloaded)
-	case c.UsesBook() && s.shard.MustLogRead(c, cmp.Or(s.options.Runtime.WallTime(), math.MaxInt64)):
-		// While the time is unknown, any order with an expiry may have expired, and the log entry waits for the time.
+	case c.UsesBook() && s.mustLogBookRead(c):
 		s.proposer.logRead(call)
 	case s.shard.TryRead(c, &s.reads.response):
 		s.replies.addResponse(call, &s.reads.response)
@@ -138,6 +135,12 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 		return false
 	}
 	return true
+}
+
+// mustLogBookRead reports whether the book of c has an order that may have expired. The log entry closes it, or refuses the read.
+func (s *Server) mustLogBookRead(c *command.Command) bool {
+	_, latestTime := s.getTimeBounds()
+	return s.shard.MustLogRead(c, latestTime)
 }
 
 // logRead queues an admitted read for the next log entry.

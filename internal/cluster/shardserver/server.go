@@ -37,9 +37,12 @@ type Options struct {
 	Packets routing.PacketSender
 	// SendReturnPaths, if set, is routing.Router.SendReturnPaths.
 	SendReturnPaths func([]routing.Handoff)
-	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid. Until it is, a leader proposes no entry.
+	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid.
 	IsTimeKnown func() bool
-	Cache       *store.Cache
+	// GetTimeBounds, if set, returns an interval that contains the time, and starts at Runtime.WallTime. Until earliestTime
+	// is above 0, a leader proposes no entry. Without it, Runtime.WallTime is exact.
+	GetTimeBounds func() (earliestTime, latestTime int64)
+	Cache         *store.Cache
 	// Cluster reaches the leaders of all shards, from which a read fetches its large views.
 	Cluster routing.Cluster
 	// Limits is for the simulator.
@@ -324,6 +327,7 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 		return
 	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
+	s.proposer.isRestored.Store(s.lifecycle.isRestored)
 	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)

@@ -9,12 +9,18 @@ package ordering
 
 // Clock is a shard's hybrid logical clock. It never decreases, and depends only on the log.
 type Clock struct {
-	value    int64
-	wallTime int64
+	value                int64
+	wallTime, latestTime int64
 }
 
 // SetWallTime sets the leader's reading that came with the current log entry, in Unix nanoseconds.
-func (c *Clock) SetWallTime(wallTime int64) { c.wallTime = wallTime }
+func (c *Clock) SetWallTime(wallTime int64) { c.wallTime, c.latestTime = wallTime, wallTime }
+
+// SetLatestTime makes the wall time of the current log entry the lower bound of an interval that ends at latestTime.
+func (c *Clock) SetLatestTime(latestTime int64) { c.latestTime = latestTime }
+
+// LatestTime returns the upper bound of the time of the current log entry.
+func (c *Clock) LatestTime() int64 { return c.latestTime }
 
 // WallTime returns the value given to SetWallTime.
 func (c *Clock) WallTime() int64 { return c.wallTime }

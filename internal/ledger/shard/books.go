@@ -10,8 +10,10 @@ func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, 
 	c := &f.command
 	if s.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
 		timestamp, refusal = s.clock.IssueTimestamp(), s.checkFeeRecipient(c)
-	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil && c.MayMatch() {
-		refusal = s.requireCheckedBook(c.Order.Commodity)
+	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil {
+		if refusal = s.checkOrderExpiries(c, timestamp); refusal == nil && c.MayMatch() {
+			refusal = s.requireCheckedBook(c.Order.Commodity)
+		}
 	}
 	if refusal != nil {
 		return timestamp, refusal

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -125,8 +126,8 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) 
 	result := s.beginActionResult(f.id)
 	if c.Type.IsAction() {
 		refusal := s.economy.Decide(c, f.plan, votes, result)
-		if !c.TimeWindow.Contains(timestamp) {
-			refusal = c.TimeWindow.NewRejection(timestamp)
+		if f.decidingShard == 0 {
+			refusal = cmp.Or(s.checkTimeWindow(c, timestamp), refusal)
 		}
 		if refusal != nil && f.decidingShard != 0 {
 			// That shard has made the same check, so an abort would leave half a transaction.

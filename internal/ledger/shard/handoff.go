@@ -117,8 +117,8 @@ func (s *Shard) finishHandoff(f *fragment, header handoffHeader, verdict economy
 		s.sendMessage(getCoordinator(f.id), s.beginMessage(messageDecline, f.id, s.clock.Value()))
 	default:
 		timestamp := s.clock.IssueTimestamp()
-		if !c.TimeWindow.Contains(timestamp) {
-			s.sendRefusal(f.id, c.TimeWindow.NewRejection(timestamp))
+		if refusal := s.checkTimeWindow(c, timestamp); refusal != nil {
+			s.sendRefusal(f.id, refusal)
 			return
 		}
 		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginOutcome(f, header, timestamp, result)))

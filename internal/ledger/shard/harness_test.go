@@ -30,8 +30,10 @@ type testCluster struct {
 	requestCount   uint64
 	lastAccount    uint64
 	wallTime       int64
-	entryVersion   byte
-	isOrdered      bool
+	// timeUncertainty is the latest time of each entry minus its wall time.
+	timeUncertainty int64
+	entryVersion    byte
+	isOrdered       bool
 }
 
 type testShard struct {
@@ -170,6 +172,7 @@ func (s *testShard) SendPacket(destination command.ShardID, packet []byte) {
 func (s *testShard) applyEntry(apply func()) {
 	s.cluster.wallTime += 1000
 	s.BeginEntry(s.cluster.entryVersion, s.cluster.wallTime+s.clockSkew)
+	s.SetLatestTime(s.clock.WallTime() + s.cluster.timeUncertainty)
 	apply()
 	s.EndEntry()
 	s.transmitter.Flush()

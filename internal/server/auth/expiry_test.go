@@ -32,3 +32,32 @@ func TestOpenGrantFollowsAStepOfTheClock(t *testing.T) {
 		})
 	}
 }
+
+func TestTokenThatMayHaveExpiredIsRefusedRetryably(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var uncertainty atomic.Int64
+		authority := mustSucceed(NewAuthority())
+		verifier := NewVerifier(authority)
+		verifier.GetTimeBounds = func() (int64, int64) { return time.Now().UnixNano(), time.Now().UnixNano() + uncertainty.Load() }
+		authenticate := func(expireTime int64) (context.Context, error) {
+			token := mustSucceed(authority.IssueToken(&meridianv1.Credential{Name: "web", Role: meridianv1.Role_ROLE_SERVICE, ExpireTime: expireTime}))
+			ctx, release, err := verifier.Authenticate(t.Context(), token)
+			if err == nil {
+				t.Cleanup(release)
+			}
+			return ctx, err
+		}
+		now := time.Now().UnixNano()
+		openContext := mustSucceed(authenticate(now + int64(time.Minute)))
+		uncertainty.Store(int64(time.Hour))
+		for expireTime, expected := range map[int64]error{0: nil, now: ErrUnauthenticated, now + 1: ErrUncertainTime, now + int64(time.Hour): ErrUncertainTime, now + int64(time.Hour) + 1: nil} {
+			if _, err := authenticate(expireTime); !errors.Is(err, expected) {
+				t.Errorf("expire_time %d at time %d: error %v, expected %v", expireTime, now, err, expected)
+			}
+		}
+		time.Sleep(expiryCheckInterval + time.Millisecond)
+		if cause := context.Cause(openContext); !errors.Is(cause, ErrUncertainTime) || errors.Is(cause, ErrUnauthenticated) {
+			t.Errorf("an open grant has cause %v, expected only ErrUncertainTime", cause)
+		}
+	})
+}

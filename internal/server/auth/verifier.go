@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,12 +14,17 @@ import (
 // expiryCheckInterval bounds how long a grant outlives its expiry if the clock steps forward.
 const expiryCheckInterval = time.Second
 
+// ErrUncertainTime is wrapped by the error for a token that may or may not have expired. The caller may retry.
+var ErrUncertainTime = errors.New("the cluster's time is uncertain")
+
 // Verifier checks tokens against the authority and the revocation list. It is safe for concurrent use.
 type Verifier struct {
 	// AwaitRevocations, if set before the first call, delays each token until the revocation list may be trusted.
 	AwaitRevocations func(ctx context.Context, credential *meridianv1.Credential) error
-	// AwaitTime, if set before the first call, returns nil once Authority.GetTime may be trusted. It delays each token that expires.
+	// AwaitTime, if set before the first call, returns nil once GetTimeBounds may be trusted. It delays each token that expires.
 	AwaitTime func(ctx context.Context) error
+	// GetTimeBounds returns an interval that contains the present time. The default is the instant of Authority.GetTime.
+	GetTimeBounds func() (earliestTime, latestTime int64)
 
 	authority *Authority
 	// deletedExpireTime is the highest argument of RefuseExpired.
@@ -41,6 +47,10 @@ type credentialKey struct{}
 func NewVerifier(authority *Authority) *Verifier {
 	return &Verifier{
 		AwaitTime: func(context.Context) error { return nil }, authority: authority, revoked: map[uint64]struct{}{}, grants: map[*grant]struct{}{},
+		GetTimeBounds: func() (int64, int64) {
+			now := authority.GetTime().UnixNano()
+			return now, now
+		},
 	}
 }
 
@@ -74,8 +84,8 @@ func newInvalidCredentialError(credential *meridianv1.Credential, reason string)
 }
 
 // Authenticate verifies token and returns a context that carries its credential. When the credential
-// is revoked or expires, the context ends with a cause that wraps ErrUnauthenticated. The caller must
-// call release.
+// is revoked or expires, the context ends with a cause that wraps ErrUnauthenticated, and when it may have
+// expired, with one that wraps ErrUncertainTime. The caller must call release.
 func (v *Verifier) Authenticate(parent context.Context, token string) (ctx context.Context, release func(), err error) {
 	credential, err := v.authority.parseToken(token)
 	if err == nil && v.AwaitRevocations != nil {
@@ -111,21 +121,27 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	return ctx, release, nil
 }
 
-// checkExpiry calls cancel if credential has expired, and otherwise reports true.
+// checkExpiry calls cancel if credential has expired or may have, and otherwise reports true.
 func (v *Verifier) checkExpiry(credential *meridianv1.Credential, cancel context.CancelCauseFunc) (isValid bool) {
-	isValid = credential.ExpireTime > max(v.authority.GetTime().UnixNano(), v.deletedExpireTime.Load())
-	if !isValid {
-		cancel(newInvalidCredentialError(credential, "expired at "+time.Unix(0, credential.ExpireTime).UTC().Format(time.RFC3339)))
+	earliestTime, latestTime := v.GetTimeBounds()
+	switch expireTime := time.Unix(0, credential.ExpireTime).UTC(); {
+	case credential.ExpireTime <= max(earliestTime, v.deletedExpireTime.Load()):
+		cancel(newInvalidCredentialError(credential, "expired at "+expireTime.Format(time.RFC3339)))
+	case credential.ExpireTime <= latestTime:
+		cancel(fmt.Errorf("%w, so credential %q (ID %d) may have expired at %s", ErrUncertainTime, credential.Name, credential.Id, expireTime.Format(time.RFC3339)))
+	default:
+		return true
 	}
-	return isValid
+	return false
 }
 
 // watchExpiry repeats checkExpiry until ctx ends. One timeout would not follow a correction of the clock.
 func (v *Verifier) watchExpiry(ctx context.Context, credential *meridianv1.Credential, cancel context.CancelCauseFunc) {
 	for ctx.Err() == nil {
+		_, latestTime := v.GetTimeBounds()
 		select {
 		case <-ctx.Done():
-		case <-time.After(min(expiryCheckInterval, time.Unix(0, credential.ExpireTime).Sub(v.authority.GetTime()))):
+		case <-time.After(min(expiryCheckInterval, time.Duration(credential.ExpireTime-latestTime))):
 			v.checkExpiry(credential, cancel)
 		}
 	}

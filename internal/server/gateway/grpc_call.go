@@ -118,7 +118,7 @@ func (c *grpcCall) Context() context.Context { return c.ctx }
 // checkContext returns the status of a call whose context has ended, or nil.
 func (c *grpcCall) checkContext() error {
 	cause := context.Cause(c.ctx)
-	if errors.Is(cause, auth.ErrUnauthenticated) || errors.Is(cause, errTooManyPausedStreams) {
+	if errors.Is(cause, auth.ErrUnauthenticated) || errors.Is(cause, auth.ErrUncertainTime) || errors.Is(cause, errTooManyPausedStreams) {
 		return convertToStatus(describeInterruption(cause))
 	}
 	return status.FromContextError(c.ctx.Err()).Err()

@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
@@ -30,6 +31,7 @@ type adminService struct {
 	meridianv1.UnimplementedMembershipServer
 	agent     *topology.Agent
 	authority *auth.Authority
+	clock     *clusterclock.Clock
 	// awaitTime returns nil once authority.GetTime may be trusted.
 	awaitTime        func(context.Context) error
 	addresses        *addressBook
@@ -152,7 +154,7 @@ func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.
 	if request.LifetimeSeconds == 0 {
 		return nil, status.Error(codes.InvalidArgument, "lifetime_seconds is 0, expected at least 1")
 	}
-	if err := s.awaitTime(ctx); err != nil {
+	if err := s.awaitExactTime(ctx); err != nil {
 		return nil, err
 	}
 	token, credential, err := issueJoinToken(s.authority, time.Duration(request.LifetimeSeconds)*time.Second)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 // unknownTimeError is retryable, as a gRPC status and as the cause of a refused token.
@@ -27,10 +27,10 @@ func (e unknownTimeError) GRPCStatus() *status.Status {
 	return status.New(codes.Unavailable, e.Error())
 }
 
-// awaitTime returns nil once getTime may decide an expiry. A new cluster has no time before its nodes have joined,
+// awaitTime returns nil once getTimeBounds may decide an expiry. A new cluster has no time before its nodes have joined,
 // so it goes by the system clock.
 func (p *process) awaitTime(ctx context.Context) error {
-	for !p.core.IsTimeKnown() && !isAwaitingInitialNodes(p.core.Agent().State()) {
+	for !p.core.clock.IsKnown() && !isAwaitingInitialNodes(p.core.Agent().State()) {
 		if ctx.Err() != nil || p.runtime.MonotonicTime()-p.startTime >= firstAnswerTimeout {
 			return unknownTimeError{}
 		}
@@ -39,14 +39,48 @@ func (p *process) awaitTime(ctx context.Context) error {
 	return nil
 }
 
-// getTime returns the cluster's time, or the system's while that is unknown. A decision by it must follow awaitTime.
+// getTimeBounds returns the bounds of the cluster's time, or the system's time while that is unknown. A decision by
+// them must follow awaitTime.
+func (c *Core) getTimeBounds() (earliestTime, latestTime int64) {
+	if c.clock.IsKnown() {
+		return c.clock.GetTimeBounds()
+	}
+	now := c.options.Runtime.WallTime()
+	return now, now
+}
+
+// getTime returns the earliestTime of getTimeBounds.
 func (c *Core) getTime() time.Time {
-	return time.Unix(0, cmp.Or(c.clock.WallTime(), c.options.Runtime.WallTime()))
+	earliestTime, _ := c.getTimeBounds()
+	return time.Unix(0, earliestTime)
+}
+
+// awaitExactTime is awaitTime for a call that turns a lifetime into an expire time.
+func (s *adminService) awaitExactTime(ctx context.Context) error {
+	if err := s.awaitTime(ctx); err != nil {
+		return err
+	}
+	if s.clock.GetStatus().Uncertainty > 0 {
+		return status.Errorf(codes.Unavailable, "%v, so a lifetime gives no expire time: see `meridian status`", auth.ErrUncertainTime)
+	}
+	return nil
+}
+
+func (s *adminService) AcceptClockStep(ctx context.Context, request *meridianv1.AcceptClockStepRequest) (*meridianv1.AcceptClockStepResponse, error) {
+	if err := checkRevocations(ctx, s.agent); err != nil {
+		return nil, err
+	}
+	if err := s.clock.AcceptStep(time.Duration(request.StepNs)); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &meridianv1.AcceptClockStepResponse{}, nil
 }
 
 // measureUsage adds the clock's figures to those of CoreOptions.MeasureUsage.
 func (c *Core) measureUsage(usage *meridianv1.NodeUsage) {
-	usage.ClusterTimeUnknown, usage.ClockOffsetNs = !c.clock.IsKnown(), int64(c.clock.GetOffset())
+	clockStatus := c.clock.GetStatus()
+	usage.ClusterTimeUnknown, usage.ClockOffsetNs = !c.clock.IsKnown(), int64(clockStatus.Offset)
+	usage.TimeUncertaintyNs, usage.PendingClockStepNs = int64(clockStatus.Uncertainty), int64(clockStatus.PendingStep)
 	if c.options.MeasureUsage != nil {
 		c.options.MeasureUsage(usage)
 	}

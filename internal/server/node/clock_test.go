@@ -24,15 +24,16 @@ type simulatedCluster struct {
 	t              *testing.T
 	initial        topology.State
 	nodes          []*environment.Node
+	positions      []replica.MemoryPositionStore
 	cores          []*Core
 	committedCount int
-	// onWrongTimestamp fails the test, unless that replaces it.
-	onWrongTimestamp func(offset time.Duration)
+	// maxTimestampLag is how far a timestamp may be before its call.
+	maxTimestampLag time.Duration
 }
 
 func newSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
-	c := &simulatedCluster{Environment: environment.New(1), t: t, cores: make([]*Core, nodeCount)}
-	c.onWrongTimestamp = func(offset time.Duration) { t.Fatalf("at %v a timestamp is %v from the true time", c.Now(), offset) }
+	c := &simulatedCluster{Environment: environment.New(1), t: t, maxTimestampLag: time.Second, cores: make([]*Core, nodeCount)}
+	c.positions = make([]replica.MemoryPositionStore, nodeCount)
 	var locations []*meridianv1.NodeLocation
 	for index := range nodeCount {
 		name := fmt.Sprintf("node%d.invalid", index+1)
@@ -54,7 +55,7 @@ func (c *simulatedCluster) startNode(index int) {
 	if err == nil {
 		c.cores[index], err = OpenCore(CoreOptions{
 			NodeID: node.ID(), Location: c.initial.Nodes[index].Location, Topology: c.initial, Runtime: process, Network: process,
-			FS: process.FS(), Directory: "/data", ResidentBytes: 1 << 20, Shards: shardserver.Options{Cache: store.NewCache(1 << 20), Deterministic: true},
+			FS: process.FS(), Directory: "/data", Positions: &c.positions[index], ResidentBytes: 1 << 20, Shards: shardserver.Options{Cache: store.NewCache(1 << 20), Deterministic: true},
 			// The simulated disk copies a whole file at each sync.
 			ReplicaTuning: replica.Tuning{SegmentBytes: 64 << 10},
 		})
@@ -71,8 +72,8 @@ func (c *simulatedCluster) DeliverReply(sendTime uint64, status routing.Status, 
 		return
 	}
 	c.committedCount++
-	if margin := int64(time.Second); response.Timestamp < int64(sendTime)-margin || response.Timestamp > c.WallTime()+margin {
-		c.onWrongTimestamp(time.Duration(response.Timestamp - c.WallTime()))
+	if response.Timestamp < int64(sendTime)-int64(c.maxTimestampLag) || response.Timestamp > c.WallTime()+int64(time.Second) {
+		c.t.Fatalf("at %v a timestamp is %v from the true time", c.Now(), time.Duration(response.Timestamp-c.WallTime()))
 	}
 }
 
@@ -143,13 +144,15 @@ func TestMinorityOfWrongClocksMovesNoTimestamp(t *testing.T) {
 				for index := range nodeCount - 1 {
 					c.startNode(index)
 				}
-				if count := c.runMints(10 * time.Second); count > 0 {
-					t.Errorf("%d mints committed while no majority of the clocks agreed", count)
-				}
-				if warnings := c.collectWarnings(); nodeCount == 5 && !strings.Contains(warnings, "do not know the cluster's time") {
-					t.Errorf("warnings %q, expected the leaders that wait for the time", warnings)
+				// Timestamps follow the lower bound, which is the wrong clock's if that is behind.
+				c.maxTimestampLag += max(0, -offset)
+				c.requireCommits("while no majority of the clocks agrees")
+				if warnings := c.collectWarnings(); !strings.Contains(warnings, "know the cluster's time only within") || strings.Contains(warnings, "accept-clock-step") {
+					t.Errorf("warnings %q, expected an uncertain time without a pending step", warnings)
 				}
 				c.startNode(nodeCount - 1)
+				c.runMints(3 * time.Second)
+				c.maxTimestampLag = time.Second
 				c.requireCommits("after a restart of all nodes")
 			})
 		}

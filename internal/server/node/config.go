@@ -37,6 +37,8 @@ type Config struct {
 	DeadNodeTimeout time.Duration
 	Archive         archive.Config
 	Scrub           scrub.Options
+	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
+	AcceptsClockSteps bool
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
 	ProfileAddress string
 	Logger         *slog.Logger

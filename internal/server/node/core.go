@@ -67,6 +67,8 @@ type CoreOptions struct {
 	// HasMetPeers, AwaitsFormation and MeasureUsage are those of topology.Options.
 	HasMetPeers, AwaitsFormation bool
 	MeasureUsage                 func(*meridianv1.NodeUsage)
+	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
+	AcceptsClockSteps bool
 	// Fence is that of detour.Network.
 	Fence detour.Fence
 	// LogMirror is that of replica.HostOptions.
@@ -104,7 +106,9 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		options.Network = options.WrapNetwork(detours)
 	}
 	c := &Core{options: options, detours: detours, machines: map[command.ShardID]*shardMachine{}}
-	c.clock = clusterclock.New(clusterclock.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
+	c.clock = clusterclock.New(clusterclock.Options{
+		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger, AcceptsSteps: options.AcceptsClockSteps,
+	})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
@@ -229,6 +233,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	}
 	options := c.options.Shards
 	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
+	options.GetTimeBounds = c.clock.GetTimeBounds
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	options.SendReturnPaths = c.router.SendReturnPaths
@@ -307,5 +312,5 @@ func (c *Core) createChild(child shardserver.Child, done func()) {
 	c.agent.BootstrapChild(options, child.Metadata, done)
 }
 
-// IsTimeKnown reports whether the node has the cluster's time. Until then its shards propose no entry.
-func (c *Core) IsTimeKnown() bool { return c.clock.IsKnown() }
+// Clock returns the node's time. Until it is known, the node's shards propose no entry.
+func (c *Core) Clock() *clusterclock.Clock { return c.clock }

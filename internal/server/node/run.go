@@ -214,7 +214,7 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.openCore(); err != nil {
 		return err
 	}
-	p.authority.GetTime, p.verifier.AwaitTime = p.core.getTime, p.awaitTime
+	p.authority.GetTime, p.verifier.GetTimeBounds, p.verifier.AwaitTime = p.core.getTime, p.core.getTimeBounds, p.awaitTime
 	p.addresses = &addressBook{
 		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),
 		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
@@ -250,7 +250,7 @@ func (p *process) openCore() (err error) {
 		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
-		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, Release: p.config.Release,
+		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart, Fence: p.lineages,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)

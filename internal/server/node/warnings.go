@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -29,7 +30,27 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 	}
 	if len(waitingNodes) > 0 {
 		warnings = append(warnings, fmt.Sprintf("nodes %v do not know the cluster's time, so the shards that they lead commit nothing: "+
-			"start a majority of all nodes, with clocks that agree", waitingNodes))
+			"start a majority of all nodes", waitingNodes))
 	}
-	return warnings
+	return append(warnings, listUncertainTimeWarnings(nodes)...)
+}
+
+func listUncertainTimeWarnings(nodes []*meridianv1.NodeStatus) []string {
+	var uncertainNodes []uint32
+	var uncertainty, pendingStep time.Duration
+	for _, node := range nodes {
+		if node.Usage.GetTimeUncertaintyNs() > 0 {
+			uncertainNodes, uncertainty = append(uncertainNodes, node.Id), max(uncertainty, time.Duration(node.Usage.TimeUncertaintyNs))
+			pendingStep = cmp.Or(pendingStep, time.Duration(node.Usage.PendingClockStepNs).Round(time.Second))
+		}
+	}
+	if len(uncertainNodes) == 0 {
+		return nil
+	}
+	remedy := "start the nodes that are down, or correct the clocks"
+	if pendingStep != 0 {
+		remedy = fmt.Sprintf("most clocks have stepped by %v; correct them or, if they are right, run `meridian node accept-clock-step --step=%[1]v`", pendingStep)
+	}
+	return []string{fmt.Sprintf("nodes %v know the cluster's time only within %v, and refuse what depends on an expiry or a time precondition in that interval: %s",
+		uncertainNodes, uncertainty.Round(100*time.Millisecond), remedy)}
 }

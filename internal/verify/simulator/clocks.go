@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	maxJumpOffset  = 2 * time.Hour
-	maxWrongOffset = 20 * 365 * 24 * time.Hour
+	clockOperatorInterval = 2 * time.Second
+	maxJumpOffset         = 2 * time.Hour
+	maxWrongOffset        = 20 * 365 * 24 * time.Hour
 	// majorityWrongProbability is the chance that wrongClock may hit a node although a minority is wrong already.
 	majorityWrongProbability = 0.05
 )
@@ -58,23 +59,35 @@ func (s *simulation) getPermittedOffsets() (minOffset, maxOffset time.Duration) 
 	return minOffsets[minorityCount] - clusterclock.MaxError, maxOffsets[len(maxOffsets)-1-minorityCount] + clusterclock.MaxError
 }
 
-// checkProposal checks the wall time that a shard's leader logs.
+// checkProposal checks the bounds of the time that a shard's leader logs. They must contain
+// the true time, unless the clocks that agreed were wrong.
 func (l *ledgerSystem) checkProposal(group replica.GroupID, data []byte) {
 	if group == replica.TopologyGroupID {
 		return
 	}
-	offset := time.Duration(shardserver.PeekWallTime(data) - l.WallTime())
-	if offset.Abs() <= clusterclock.MaxError {
+	earliestTime, latestTime := shardserver.PeekTimeBounds(data)
+	lowOffset, highOffset := time.Duration(earliestTime-l.WallTime()), time.Duration(latestTime-l.WallTime())
+	if earliestTime != latestTime {
+		l.counts["entry with an uncertain time"]++
+		l.maxTimestampLag = max(l.maxTimestampLag, -lowOffset)
+	}
+	if lowOffset <= clusterclock.MaxError && highOffset >= -clusterclock.MaxError {
 		return
 	}
-	if minOffset, maxOffset := l.getPermittedOffsets(); offset < minOffset || offset > maxOffset {
-		l.fail("shard %d logs a wall time that is %v from the true time, expected %v to %v", group, offset, minOffset, maxOffset)
+	if minOffset, maxOffset := l.getPermittedOffsets(); highOffset < minOffset || lowOffset > maxOffset {
+		l.fail("shard %d logs a wall time that is %v to %v from the true time, expected %v to %v", group, lowOffset, highOffset, minOffset, maxOffset)
 	}
+}
+
+// getTimestampOffsets is getPermittedOffsets for timestamps, which follow the lower bound of an uncertain time.
+func (l *ledgerSystem) getTimestampOffsets() (minOffset, maxOffset time.Duration) {
+	minOffset, maxOffset = l.getPermittedOffsets()
+	return min(minOffset, -l.maxTimestampLag-clusterclock.MaxError), maxOffset
 }
 
 // checkTimestamps checks that no response has a timestamp in the future, and no record one outside the run.
 func (l *ledgerSystem) checkTimestamps() {
-	minOffset, maxOffset := l.getPermittedOffsets()
+	minOffset, maxOffset := l.getTimestampOffsets()
 	for _, event := range l.clients.Events() {
 		if timestamp := event.Response.GetTimestamp(); timestamp > event.Time+int64(maxOffset) {
 			l.fail("call %d has a timestamp %v after the true time, expected at most %v", event.CallId, time.Duration(timestamp-event.Time), maxOffset)
@@ -85,4 +98,19 @@ func (l *ledgerSystem) checkTimestamps() {
 			l.fail("transaction %d has a timestamp %v from the end of the run, expected %v to %v", record.TransactionId, offset, minOffset-l.Now(), maxOffset)
 		}
 	}
+}
+
+// scheduleClockOperator acts as an operator who looks at each node in turn, and accepts a pending step of the clocks.
+func (l *ledgerSystem) scheduleClockOperator() {
+	l.Schedule(clockOperatorInterval, func() {
+		if n := l.nodes[int(l.Now()/clockOperatorInterval)%len(l.nodes)]; n.shutDown != nil {
+			clock := l.gateways[n.ID()].core.Clock()
+			l.gateways[n.ID()].queue.Post(func() {
+				if step := clock.GetStatus().PendingStep; step != 0 && clock.AcceptStep(step) == nil {
+					l.counts["accepted clock step"]++
+				}
+			})
+		}
+		l.scheduleClockOperator()
+	})
 }

@@ -50,6 +50,8 @@ type ledgerSystem struct {
 	isVerifying    bool
 	// runningScanCount counts the audits and feed reads in progress.
 	runningScanCount int
+	// maxTimestampLag is the most by which the lower bound of an uncertain time was behind the true time.
+	maxTimestampLag time.Duration
 }
 
 // gateway is the way into one process of a node.
@@ -159,6 +161,7 @@ func (l *ledgerSystem) startClients() {
 		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
+	l.scheduleClockOperator()
 	if l.DrawChance(0.3) {
 		l.repeatUntilVerification(l.readFeed)
 	}

@@ -126,7 +126,7 @@ func (l *ledgerSystem) readFeed(done func(error)) {
 }
 
 func (l *ledgerSystem) checkClientRecord() {
-	minOffset, maxOffset := l.getPermittedOffsets()
+	minOffset, maxOffset := l.getTimestampOffsets()
 	report, err := checker.VerifyEvents(l.clients.Events(), l.feed.records, checker.Options{
 		CompleteRecords: true, NeverUpgraded: true, NodeClockError: max(-minOffset, maxOffset) - clusterclock.MaxError, Parallelism: 1,
 	})
