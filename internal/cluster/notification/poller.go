@@ -2,10 +2,12 @@ package notification
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -166,6 +168,11 @@ func (p *poller) addGaps(header *replyHeader) {
 	for _, s := range p.hub.subscriptions.listBetween(p.joinedSerial, p.polledSerial) {
 		if s.after != 0 && s.after < max(header.start, p.joinTimestamp) {
 			s.addGap(p.slots)
+		} else if latest := max(header.through, p.hub.runtime.WallTime()); s.after > latest+retentionTime.Nanoseconds() {
+			// No subscription has had that resume timestamp, and this one would get nothing until then.
+			s.end(&meridianv1.Error{
+				Code: meridianv1.Code_CODE_INVALID_ARGUMENT, Message: fmt.Sprintf("subscribe.resume_timestamp is %d, but the ledger is at %d", s.after, latest),
+			})
 		}
 	}
 }
