@@ -113,10 +113,3 @@ func (c *Client) hasPendingCall(key requestKey, isSelected func(*call) bool) boo
 }
 
 func (s *sessionIDSet) hasKey(key requestKey) bool { return s.current[key] || s.previous[key] }
-
-// isSentWithoutSession reports whether this client has sent an action of key, whose ID an instance may share, and has no result of it.
-func (c *Client) isSentWithoutSession(key requestKey) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.sessionlessIDs.hasKey(key) || c.hasPendingCall(key, func(pending *call) bool { return pending.hasCallerID && !pending.hasSession })
-}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 
@@ -18,24 +17,25 @@ const inventoryPageSize = 1000
 // if this client sent the action with one. Otherwise the outcome is unknown, and the code is final only if the
 // caller knows that the action had a session.
 //
-// If this client sent the action without a session, and only an action with one has used requestID, the outcome is
-// unknown, with code 105. Submitting the action again then tells whether they are the same, and executes nothing.
-// If that gets code 105 too, no further call changes the answer: this body has not committed under requestID, and never will.
+// Any other credential gets the result of an action with a session only if this client sent it, or from ResolveWithSession.
+// If only such an action has used requestID, the outcome is otherwise unknown, with code 105. Submitting the action again then
+// tells whether they are the same, and executes nothing. If that gets code 105 too, no further call changes the answer:
+// this body has not committed under requestID, and never will.
 func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
+	c.mutex.Lock()
+	hasSession := c.isSentWithSession(requestKey{actor, string(requestID)})
+	c.mutex.Unlock()
+	if hasSession {
+		return c.ResolveWithSession(ctx, actor, requestID)
+	}
+	return c.Call(ctx, NewResolve(actor, requestID))
+}
+
+// ResolveWithSession is Resolve for an action that had a session, such as one of an instance that has crashed.
+func (c *Client) ResolveWithSession(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
 	request := NewResolve(actor, requestID)
-	response, err := c.Call(ctx, request)
-	hasResult := err == nil || errors.Is(err, ErrRejected) && GetCode(err) != meridianv1.Code_CODE_REQUEST_CLOSED
-	if !hasResult || !c.isSentWithoutSession(requestKey{actor, string(requestID)}) {
-		return response, err
-	}
-	request.GetResolveRequest().WithoutSession = true
-	if response, err = c.Call(ctx, request); GetCode(err) != meridianv1.Code_CODE_REQUEST_CLOSED {
-		return response, err
-	}
-	return nil, &Error{OutcomeUnknown, &meridianv1.Error{
-		Code:    meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
-		Message: "an action with a session has used the request ID; submit the action once more for its own result, where code 105 means that this body never commits under the ID",
-	}}
+	request.GetResolveRequest().WithSession = c.events.role != meridianv1.Role_ROLE_INSTANCE
+	return c.Call(ctx, request)
 }
 
 // ReadAccount is a linearizable read of one account.

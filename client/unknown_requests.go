@@ -56,7 +56,7 @@ func (u *unknownRequests) resolveRequests(ctx context.Context, resolver *Client,
 	requestIDs := slices.Collect(maps.Keys(u.requestIDs[actor]))
 	u.mutex.Unlock()
 	for _, requestID := range requestIDs {
-		if _, err := resolver.Resolve(ctx, actor, []byte(requestID)); err != nil && getCodeClass(GetCode(err)) != classRejected {
+		if _, err := resolver.ResolveWithSession(ctx, actor, []byte(requestID)); err != nil && getCodeClass(GetCode(err)) != classRejected {
 			return err
 		}
 		u.mutex.Lock()

@@ -100,6 +100,11 @@ func TestSubmissionAfterResolveTellsWhetherTheActionOfAnInstanceIsTheSame(t *tes
 			t.Fatalf("error %v, expected an unknown outcome with code 105", err)
 		}
 	}
+	// This client has not sent the action, so it cannot know which of the two its caller means.
+	expectConflict(service.Resolve(t.Context(), 7, first.GetAction().RequestId))
+	if response, err := service.ResolveWithSession(t.Context(), 7, first.GetAction().RequestId); err != nil || !response.Action.EqualVT(committed.Action) {
+		t.Fatalf("response %v and error %v with with_session, expected %v", response, err, committed.Action)
+	}
 	for range 2 {
 		expectConflict(service.Call(t.Context(), newGrant(6)))
 		expectConflict(service.Resolve(t.Context(), 7, first.GetAction().RequestId))

@@ -563,17 +563,19 @@ func (x *Response) GetRoutes() *Routes {
 // ResolveRequest of a service or an operator closes the ID anew. The result, rejection or closure that
 // they store replaces the instance's closure, for every caller.
 //
-// An ID may have a result with a session and one without, as Action describes. An instance gets the first. Any other
-// caller gets the second if there is one, and otherwise closes the ID for the actions without a session.
+// An ID may have a result with a session and one without, as Action describes. An instance gets the first, and so does
+// a caller that sets with_session. Any other gets the second if there is one, and otherwise closes the ID for the actions
+// without a session. It then gets CODE_REQUEST_ID_CONFLICT if the ID has a result with a session, unless it sets without_session.
 type ResolveRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Actor     uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`
 	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The action to resolve has no session, so the result of an action with one, or of an OpenSession, is never
-	// returned. A service whose request IDs are predictable sets it. It has no effect for an instance.
+	// The action to resolve has no session. A service whose request IDs are predictable sets it. It has no effect for an instance.
 	WithoutSession bool `protobuf:"varint,3,opt,name=without_session,json=withoutSession,proto3" json:"without_session,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The action to resolve has a session, or is an OpenSession. It has no effect for an instance, and excludes without_session.
+	WithSession   bool `protobuf:"varint,4,opt,name=with_session,json=withSession,proto3" json:"with_session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
@@ -623,6 +625,13 @@ func (x *ResolveRequest) GetRequestId() []byte {
 func (x *ResolveRequest) GetWithoutSession() bool {
 	if x != nil {
 		return x.WithoutSession
+	}
+	return false
+}
+
+func (x *ResolveRequest) GetWithSession() bool {
+	if x != nil {
+		return x.WithSession
 	}
 	return false
 }
@@ -1058,12 +1067,13 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\t \x01(\v2\x18.meridian.v1.HistoryPageR\ahistory\x12@\n" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
-	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"n\n" +
+	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"\x91\x01\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12'\n" +
-	"\x0fwithout_session\x18\x03 \x01(\bR\x0ewithoutSession\"\x99\x01\n" +
+	"\x0fwithout_session\x18\x03 \x01(\bR\x0ewithoutSession\x12!\n" +
+	"\fwith_session\x18\x04 \x01(\bR\vwithSession\"\x99\x01\n" +
 	"\vOpenSession\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\x04R\blocation\x12\x1d\n" +
 	"\n" +

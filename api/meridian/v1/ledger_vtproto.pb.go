@@ -254,6 +254,7 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	r := new(ResolveRequest)
 	r.Actor = m.Actor
 	r.WithoutSession = m.WithoutSession
+	r.WithSession = m.WithSession
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -928,6 +929,9 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 		return false
 	}
 	if this.WithoutSession != that.WithoutSession {
+		return false
+	}
+	if this.WithSession != that.WithSession {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1707,6 +1711,16 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithSession {
+		i--
+		if m.WithSession {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WithoutSession {
 		i--
 		if m.WithoutSession {
@@ -2381,6 +2395,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WithoutSession {
+		n += 2
+	}
+	if m.WithSession {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3933,6 +3950,26 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithoutSession = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithSession", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithSession = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,7 +55,9 @@ func findFinalRecord(ctx context.Context, ledger *client.Client, actor uint64, r
 	if err != nil || !command.IsSessionRecord(response.Transaction) {
 		return response.GetTransaction(), err
 	}
-	if _, err := ledger.Resolve(ctx, actor, requestID); err != nil && client.GetCode(err)/100 != 4 {
+	resolution := client.NewResolve(actor, requestID)
+	resolution.GetResolveRequest().WithoutSession = true
+	if _, err := ledger.Call(ctx, resolution); err != nil && client.GetCode(err)/100 != 4 {
 		return nil, err
 	}
 	response, err = ledger.Call(ctx, lookup)

@@ -64,7 +64,7 @@ func (r *run) resolveUnknownActions(ctx context.Context) (unknownCount int64, er
 			// After that many failures the ledger has not recovered, and each further call would only time out.
 			if failedCount.Load() >= maxResolveCount {
 				failedCount.Add(1)
-			} else if _, err := resolver.Resolve(ctx, key.actor, key.id[:]); err != nil && !errors.Is(err, client.ErrRejected) {
+			} else if _, err := resolver.ResolveWithSession(ctx, key.actor, key.id[:]); err != nil && !errors.Is(err, client.ErrRejected) {
 				failedCount.Add(1)
 			}
 			return context.Cause(ctx)

@@ -66,8 +66,8 @@ type Command struct {
 	Type    Type
 	Flag    bool
 	Barrier Barrier
-	// IsWithoutSession is that of a meridianv1.ResolveRequest.
-	IsWithoutSession bool
+	// IsWithSession and IsWithoutSession are those of a meridianv1.ResolveRequest.
+	IsWithSession, IsWithoutSession bool
 	// HasMoveLimit lets a shard refuse the transaction for the size of the items that it moves or burns. No command before
 	// EntryVersion4 has it, and Fingerprint omits it.
 	HasMoveLimit bool

@@ -35,7 +35,7 @@ const (
 	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
 	// the first account, or 0 if it reads only a book.
 	TypeRead Type = 12
-	// TypeResolve uses Actor, RequestID and IsWithoutSession, and Number, Payload and Flag as SetResolver sets them.
+	// TypeResolve uses Actor, RequestID, IsWithSession and IsWithoutSession, and Number, Payload and Flag as SetResolver sets them.
 	TypeResolve Type = 13
 	// TypeOpenSession uses Actor (the location), RequestID, Number (the timeout in milliseconds) and Flag (accept a partial fence).
 	TypeOpenSession Type = 14

@@ -45,7 +45,10 @@ func (c *Compiler) Compile(request *meridianv1.Request, operator string) (*Comma
 		c.enterMessage("resolve_request")
 		c.setActor(TypeResolve, "actor", body.ResolveRequest.GetActor())
 		c.setRequestID(body.ResolveRequest.GetRequestId())
-		c.command.IsWithoutSession = body.ResolveRequest.GetWithoutSession()
+		c.command.IsWithSession, c.command.IsWithoutSession = body.ResolveRequest.GetWithSession(), body.ResolveRequest.GetWithoutSession()
+		if c.command.IsWithSession && c.command.IsWithoutSession {
+			c.rejectArgument("with_session", "is set together with without_session, expected at most one")
+		}
 	case *meridianv1.Request_OpenSession:
 		c.compileOpenSession(body.OpenSession)
 	case *meridianv1.Request_RenewSession:

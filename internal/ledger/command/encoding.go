@@ -27,6 +27,7 @@ const (
 	hasWithoutSession
 	hasMoveLimit
 	hasCredentialID
+	hasWithSession
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -117,7 +118,8 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
-		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit) | selectBit(c.CredentialID != 0, hasCredentialID)
+		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit) | selectBit(c.CredentialID != 0, hasCredentialID) |
+		selectBit(c.IsWithSession, hasWithSession)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -253,7 +255,8 @@ func (c *Command) Decode(encoded []byte) error {
 	c.Slot = Slot(reader.Byte())
 	c.Slot |= Slot(reader.Byte()) << 8
 	mask := reader.Uint()
-	c.Flag, c.IsWithoutSession, c.Actor = mask&hasFlag != 0, mask&hasWithoutSession != 0, reader.Uint()
+	c.Flag, c.Actor = mask&hasFlag != 0, reader.Uint()
+	c.IsWithSession, c.IsWithoutSession = mask&hasWithSession != 0, mask&hasWithoutSession != 0
 	c.HasMoveLimit = mask&hasMoveLimit != 0
 	if mask&hasRequestID != 0 {
 		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))

@@ -48,7 +48,7 @@ func (c *Command) SelectRecord(records []*meridianv1.TransactionRecord) *meridia
 	switch earliest := records[len(records)-1]; {
 	case !IsSessionRecord(earliest):
 		return records[0]
-	case c.IsSessionRequest() || c.Type.IsAction() && c.Type.RecordKind() == getTypeKind(earliest):
+	case c.IsSessionRequest() || c.IsWithSession || c.Type.IsAction() && c.Type.RecordKind() == getTypeKind(earliest):
 		// Another fingerprint does not prove another action: it covers shared_accounts, which a retry without a session may omit.
 		return earliest
 	case len(records) == 1:

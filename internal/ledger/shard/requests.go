@@ -70,6 +70,11 @@ func matchRecord(c *command.Command, record *meridianv1.TransactionRecord) *meri
 	if record == nil || c.IsExemptFrom(record.Error.GetClosure()) {
 		return nil
 	}
+	if c.Type == command.TypeResolve && !c.IsSessionRequest() && !c.IsWithSession && command.IsSessionRecord(record) {
+		return &meridianv1.TransactionRecord{Error: newError(meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
+			"request_id %x of actor %d was used with a session: set with_session for that result; an action without a session gets its own when it is submitted again",
+			c.RequestID, c.Actor)}
+	}
 	// Before command.EntryVersion4, an OpenSession had no fingerprint.
 	hasEqualBody := record.Fingerprint == c.Fingerprint || record.Fingerprint == 0 && c.Type == command.TypeOpenSession
 	if c.Type == command.TypeResolve || hasEqualBody || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
@@ -124,7 +129,7 @@ func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
 		s.storeRejection(c, s.issueTransactionID(), timestamp, closed)
 	}
 	if attempt == nil && len(records) > 0 && command.IsSessionRecord(records[0]) && !c.IsWithoutSession {
-		s.respondWithRecord(waiter, records[0])
+		s.respondWithRecord(waiter, matchRecord(c, records[0]))
 	} else {
 		s.respondWithError(waiter, timestamp, closed)
 	}

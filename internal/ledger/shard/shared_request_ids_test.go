@@ -33,6 +33,12 @@ func (s sharedID) submitResolveWithoutSession() Waiter {
 	return s.submit(request)
 }
 
+func (s sharedID) submitResolveWithSession() Waiter {
+	request := newResolve(s.payment)
+	request.GetResolveRequest().WithSession = true
+	return s.submit(request)
+}
+
 func (s sharedID) requireResponses(expected *meridianv1.Response, waiters ...Waiter) {
 	s.t.Helper()
 	for index, waiter := range waiters {
@@ -52,7 +58,7 @@ func TestInstanceCannotUseUpRequestIDOfService(t *testing.T) {
 	s.deliverAmong()
 	paid := s.requireCode(pending, meridianv1.Code_CODE_OK)
 	s.requireResponses(paid, s.submit(s.payment), s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), s.submitResolveWithoutSession())
-	s.requireResponses(s.checkoutResponse, s.submit(s.checkout), s.submitResolve(s.payment, meridianv1.Role_ROLE_INSTANCE))
+	s.requireResponses(s.checkoutResponse, s.submit(s.checkout), s.submitResolve(s.payment, meridianv1.Role_ROLE_INSTANCE), s.submitResolveWithSession())
 	s.payment.GetAction().GetTransaction().Operations[0].GetPay().Amount++
 	s.requireCode(s.submit(s.payment), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
 	s.requireBalance(s.payee, 3)
@@ -60,8 +66,11 @@ func TestInstanceCannotUseUpRequestIDOfService(t *testing.T) {
 
 func TestNothingCommitsUnderSharedRequestIDAfterResolveOfService(t *testing.T) {
 	for name, resolve := range map[string]func(sharedID){
-		"of either action": func(s sharedID) {
-			s.requireResponses(s.checkoutResponse, s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE))
+		"that states no origin": func(s sharedID) {
+			for range 2 {
+				s.requireCode(s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+				s.requireResponses(s.checkoutResponse, s.submitResolveWithSession())
+			}
 		},
 		"without session": func(s sharedID) { s.requireCode(s.submitResolveWithoutSession(), meridianv1.Code_CODE_REQUEST_CLOSED) },
 		"while the payment is pending": func(s sharedID) {
