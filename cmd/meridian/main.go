@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 	}{
 		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand()}},
 		{"Operations:", []*cobra.Command{
-			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(),
+			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(), newFinalizeUpgradeCommand(),
 		}},
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),

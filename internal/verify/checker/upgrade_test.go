@@ -4,6 +4,7 @@ package checker_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,9 +87,10 @@ func runTrafficAcrossUpgrade(t *testing.T, commit string) (traffic *trafficRun, 
 	traffic = startWorldTraffic(t, world, options.Directory, t.TempDir(), options.Binary)
 	defer traffic.stopCallers()
 	world.waitForAnswers(t, 30_000)
+	requireRefusalOfMixedReleases(t, released, options.Binary, newBinary)
 	traffic.setBinary(newBinary, func() {
 		requireNoError(t, released.Stop())
-		upgradeTime = time.Now()
+		upgradeTime, options.Binary = time.Now(), newBinary
 		clustertest.Start(t, options)
 	})
 	world.mutex.Lock()
@@ -97,6 +99,50 @@ func runTrafficAcrossUpgrade(t *testing.T, commit string) (traffic *trafficRun, 
 	world.waitForAnswers(t, 30_000)
 	traffic.finish(t)
 	return traffic, upgradeTime
+}
+
+// requireRefusalOfMixedReleases starts newBinary on one node of a cluster that runs releasedBinary, with its disk and with an
+// empty one. The node then returns to releasedBinary with its disk.
+func requireRefusalOfMixedReleases(t *testing.T, cluster *localcluster.Cluster, releasedBinary, newBinary string) {
+	t.Helper()
+	const expectedError = "runs an earlier release, which cannot run beside this one"
+	node := cluster.Nodes()[1]
+	requireNoError(t, node.Stop())
+	requireFailedStart(t, cluster, node, newBinary, expectedError)
+	savedDirectory := node.DataDirectory + ".saved"
+	requireNoError(t, os.Rename(node.DataDirectory, savedDirectory))
+	requireFailedStart(t, cluster, node, newBinary, expectedError)
+	requireNoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(savedDirectory, node.DataDirectory)))
+	cluster.SetBinary(releasedBinary)
+	requireNoError(t, node.Restart())
+	status, err := cluster.WaitUntilHealthy(t.Context())
+	requireNoError(t, err)
+	if len(status.Nodes) != 3 || cluster.FindNode(status, 2) != node {
+		t.Fatalf("the cluster has the nodes %v, expected its original three", status.Nodes)
+	}
+}
+
+// rollingReleases lists the released commits from which this one can be installed node by node: those with the same cluster
+// version, or the one before it.
+var rollingReleases = []string{}
+
+func TestRollingUpgradeFromEachReleaseKeepsEveryPromise(t *testing.T) {
+	if len(rollingReleases) == 0 {
+		t.Skip("no earlier release has a cluster version")
+	}
+	for _, commit := range rollingReleases {
+		t.Run(commit, func(t *testing.T) {
+			var releasedBinary string
+			world := newRandomWorld()
+			releasedBinary, world.supportedFields = buildRelease(t, commit)
+			runRollingUpgrade(t, world, releasedBinary, clustertest.GetBinary(t))
+		})
+	}
+}
+
+func TestRandomTrafficAcrossUpgradeFromThirdReleaseKeepsEveryPromise(t *testing.T) {
+	traffic, _ := runTrafficAcrossUpgrade(t, "6d71639")
+	requireNoViolation(t, traffic.verify(t, false))
 }
 
 // The first release breaks the promises that were added after it. Its part of a history must pass all the same.

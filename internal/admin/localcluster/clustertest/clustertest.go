@@ -22,7 +22,13 @@ const (
 
 var (
 	binaryDirectory string
-	buildBinaryOnce = sync.OnceValues(buildBinary)
+	buildBinaryOnce = sync.OnceValues(func() (string, error) {
+		if path := os.Getenv(binaryVariable); path != "" {
+			return filepath.Abs(path)
+		}
+		return buildBinary("meridian", "")
+	})
+	buildNextBinaryOnce = sync.OnceValues(func() (string, error) { return buildBinary("meridian-next", "nextversion") })
 )
 
 // Main runs the tests of a package that uses this one, and removes the binary. Call it from TestMain.
@@ -40,10 +46,21 @@ func Main(m *testing.M) {
 // GetBinary returns the path of the meridian executable, which it builds on the first call.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	return requireBinary(t, buildBinaryOnce)
+}
+
+// GetNextBinary is GetBinary for an executable with the synthetic cluster version, to which a cluster can be upgraded.
+func GetNextBinary(t testing.TB) string {
+	t.Helper()
+	return requireBinary(t, buildNextBinaryOnce)
+}
+
+func requireBinary(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	if binaryDirectory == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}
-	path, err := buildBinaryOnce()
+	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,15 +86,12 @@ func openSourceFiles() error {
 	return nil
 }
 
-func buildBinary() (string, error) {
-	if path := os.Getenv(binaryVariable); path != "" {
-		return filepath.Abs(path)
-	}
+func buildBinary(name, tags string) (string, error) {
 	if err := openSourceFiles(); err != nil {
 		return "", err
 	}
-	path := filepath.Join(binaryDirectory, "meridian")
-	output, err := exec.Command("go", "build", "-o", path, mainPackage).CombinedOutput()
+	path := filepath.Join(binaryDirectory, name)
+	output, err := exec.Command("go", "build", "-tags", tags, "-o", path, mainPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the meridian binary: %w: %s", err, output)
 	}
@@ -87,7 +101,9 @@ func buildBinary() (string, error) {
 // Start starts a cluster, by default in a temporary directory, and stops it when the test ends.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	options.Binary = GetBinary(t)
+	if options.Binary == "" {
+		options.Binary = GetBinary(t)
+	}
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
