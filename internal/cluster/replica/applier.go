@@ -22,6 +22,7 @@ type applier struct {
 	appliedIndex atomic.Uint64
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
+	digests      digestExchange
 	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
 	held         heldEntries
 	isCatchingUp bool

@@ -113,6 +113,7 @@ func (g *group) tick(elapsed time.Duration) {
 	case g.phase.runsRaft():
 		g.tickFollower(elapsed)
 	}
+	g.tickDigests()
 }
 
 func (g *group) runMaintenance() {
@@ -183,6 +184,10 @@ func (g *group) handleCurrentTermMessage(m *message) {
 		g.handleSnapshotOffer(m)
 	case messageSnapshotDone:
 		g.handleSnapshotDone(m.from, m.number)
+	case messageDigests:
+		g.handleDigests(m)
+	case messageOutvoted:
+		g.acceptVerdict(m.entry.index, m.number)
 	case messageDamaged:
 		g.handleDamaged(m)
 	case messageEntryQuery:
@@ -206,6 +211,7 @@ func (g *group) handleRaftMessage(m *raftpb.Message, note annotation) {
 		g.observeDamageLevel(m, note.damageLevel)
 		if isCurrent {
 			g.replicatedIndex = note.replicatedIndex
+			g.sendDigests(ID(m.GetFrom()))
 		}
 	case raftpb.MsgApp:
 		g.observeLeader(m.GetTerm())

@@ -48,6 +48,7 @@ type leaderState struct {
 	replayAge time.Duration
 	// slowDiskAge is the total that slowDiskTimeout limits.
 	slowDiskAge time.Duration
+	digests     digestTally
 }
 
 func (g *group) startLeading() {

@@ -38,7 +38,8 @@ type Machine interface {
 	SaveCheckpoint(checkpoint Checkpoint, done func(error))
 	// ExportCheckpoint fills the new directory with immutable, synced files from which an OpenMachine
 	// function opens the latest durable checkpoint. It uses hard links where it can. It is never
-	// concurrent with SaveCheckpoint. An error that wraps platform.ErrCorrupt counts as latent damage.
+	// concurrent with SaveCheckpoint. An error that wraps platform.ErrCorrupt counts as latent damage,
+	// and ErrUnconfirmedState only cancels the snapshot.
 	ExportCheckpoint(directory string, done func(Checkpoint, error))
 	// Close fails the waiting calls, waits for background work and releases the files.
 	Close(done func())
@@ -67,6 +68,10 @@ type Group interface {
 	// ReportLatentDamage tells the host of damage in a file that the machine has not needed yet. The replica
 	// goes on working, until it installs a snapshot from an undamaged leader.
 	ReportLatentDamage(err error)
+	// ReportDigest has the host compare digest with those of the other replicas at its index, and close the machine if it is outvoted.
+	ReportDigest(digest Digest)
+	// GetDigestStatus returns the result of those comparisons, as of the host's last tick.
+	GetDigestStatus() DigestStatus
 }
 
 // OpenMachine opens the machine of group id in directory, and returns its durable checkpoint. It runs

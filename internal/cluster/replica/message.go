@@ -54,6 +54,10 @@ const (
 	// messageLogReader precedes a snapshot offer and follows a configuration change, once for each reader of the sender's host: term, number (the reader's ID),
 	// entry (its index is the nanoseconds until the reader's deadline). Earlier releases ignore it.
 	messageLogReader
+	// messageDigests passes a machine's new digests to the leader: term, manifest (their encoding).
+	messageDigests
+	// messageOutvoted names the digest that a quorum has in place of the recipient's: term, number (its value), entry (its index).
+	messageOutvoted
 )
 
 func (k messageKind) hasRaftMessage() bool { return k == messageRaft || k == messageEntryReply }

@@ -61,6 +61,7 @@ type memberProgress struct {
 	damageLevel damageLevel
 	catchUp     catchUp
 	fetch       entryFetch
+	digests     memberDigests
 }
 
 func (m *member) isActive() bool { return m.hasResponded && m.silence < activeTimeout }

@@ -75,7 +75,7 @@ func (g *group) advanceUploads() {
 }
 
 func (g *group) canStartUpload() bool {
-	return g.host.uploadCount < maxUploadCount && g.canStartCheckpoint() && g.damage == nil && !g.hasUnreplicatedChild()
+	return g.host.uploadCount < maxUploadCount && g.canStartCheckpoint() && g.damage == nil && !g.leading.digests.IsDisputed && !g.hasUnreplicatedChild()
 }
 
 // postponeOffer reports whether m should first receive the entries up to its snapshot. A snapshot beyond m's log discards that log,
@@ -160,7 +160,7 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 	switch {
 	case m.upload != u:
 		g.host.snapshotServer.removeExport(u.transferID)
-	case diskio.IsTransient(err):
+	case diskio.IsTransient(err) || errors.Is(err, ErrUnconfirmedState):
 		g.failUpload(m, err)
 	case errors.Is(err, platform.ErrCorrupt):
 		g.noteDamage(err)

@@ -57,6 +57,8 @@ type Status struct {
 	// The counters start at 0 when the host opens. ElectionCount counts the elections that local
 	// replicas won, other than by a leadership transfer.
 	SyncCount, WrittenBytes, ElectionCount, SnapshotsSent, SnapshotsInstalled uint64
+	// DamagedStateCount counts the machines that were closed with ErrDamagedState.
+	DamagedStateCount uint64
 }
 
 // GroupStatus describes a local replica and its view of the group.
@@ -83,6 +85,10 @@ type GroupStatus struct {
 	IsDamaged bool
 	// Damage is the cause of IsDamaged.
 	Damage error
+	// IsDisputed reports that the replica leads, that the replicas have different digests, and that none has a quorum.
+	IsDisputed bool
+	// ConfirmedIndex is DigestStatus.ConfirmedIndex.
+	ConfirmedIndex uint64
 	// LacksInitialState reports that the replica has never had a state, after ErrInitialStateUnavailable.
 	LacksInitialState bool
 	// LacksSpace reports that the replica needs a snapshot that does not fit on the disk.
@@ -181,6 +187,7 @@ func (g *group) getStatus() GroupStatus {
 		}
 	}
 	if g.isLeader() {
+		status.IsDisputed, status.ConfirmedIndex = g.leading.digests.isDisputeReported, g.leading.digests.ConfirmedIndex
 		status.IsServing = g.leading.leadership != 0 && status.AppliedIndex >= uint64(g.leading.leadership)
 		status.LeadershipIndex = max(uint64(g.leading.leadership), g.leading.barrierIndex)
 		status.IsChangingMembers = g.configuration.isJoint() || g.hasPendingChange()

@@ -18,7 +18,8 @@ import (
 // election. So it campaigns when nobody else has won for a while, starts no period of leadership, and transfers to a voter that
 // has received its log. The causes differ only in how the replica gets a machine again.
 //
-//   - The machine needs a corrupt file (phaseFailed). The leader's snapshot replaces the files, and leaves the log as it is.
+//   - The machine needs a corrupt file, or its state is damaged in memory (phaseFailed). The leader's snapshot replaces the files,
+//     and leaves the log as it is.
 //   - A machine writes when it opens, so on a disk without a free byte the open waits (phaseDeferred). The files are intact, so
 //     the replica takes no snapshot and releases no entry. It opens the machine again when that open has returned.
 //   - A restored shard's initial state is in a backup, which the operator deletes once the shard runs. If no replica can read
@@ -63,6 +64,9 @@ func (g *group) failMachine(cause error) {
 	if !g.phase.hasLostMachine() {
 		g.logger.Error("the replica's state is damaged; it keeps its log and its vote, and waits for a snapshot", "error", cause)
 		g.transition(eventFailMachine, cause)
+		if errors.Is(cause, ErrDamagedState) {
+			g.host.counters.DamagedStateCount++
+		}
 	}
 }
 

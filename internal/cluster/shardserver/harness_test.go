@@ -40,12 +40,18 @@ type testGroup struct {
 	isSaving    bool
 	hasMajority bool
 	loggedBytes int
+	// digests has those of the server and of the follower.
+	digests      []replica.Digest
+	digestStatus replica.DigestStatus
 }
 
 func (g *testGroup) ApplyQueue() platform.Queue   { return g.queue }
 func (g *testGroup) ScheduleRound(submit func())  { g.queue.PostAfter(commitDelay, submit) }
 func (g *testGroup) ReportCorruption(err error)   { panic(err) }
 func (g *testGroup) ReportLatentDamage(err error) { panic(err) }
+
+func (g *testGroup) ReportDigest(digest replica.Digest)    { g.digests = append(g.digests, digest) }
+func (g *testGroup) GetDigestStatus() replica.DigestStatus { return g.digestStatus }
 
 func (g *testGroup) Propose(_ replica.Leadership, data []byte) {
 	if g.hasMajority {

@@ -86,6 +86,9 @@ func (g *replayGroup) ScheduleRound(submit func())  { g.queue.Post(submit) }
 func (g *replayGroup) ReportCorruption(err error)   { g.runtime.Fatal(err) }
 func (g *replayGroup) ReportLatentDamage(err error) { g.runtime.Fatal(err) }
 
+func (g *replayGroup) ReportDigest(replica.Digest)           {}
+func (g *replayGroup) GetDigestStatus() replica.DigestStatus { return replica.DigestStatus{} }
+
 func (g *replayGroup) Propose(replica.Leadership, []byte) {
 	g.runtime.Fatal(errors.New("a replayed shard proposed an entry"))
 }

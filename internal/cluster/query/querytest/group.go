@@ -47,6 +47,9 @@ func (g *group) ReportCorruption(err error) { g.t.Error(err) }
 
 func (g *group) ReportLatentDamage(err error) { g.t.Error(err) }
 
+func (g *group) ReportDigest(replica.Digest)           {}
+func (g *group) GetDigestStatus() replica.DigestStatus { return replica.DigestStatus{} }
+
 func (g *group) saveCheckpoint(done func()) {
 	if g.isSaving {
 		g.queue.PostAfter(retryInterval, func() { g.saveCheckpoint(done) })
