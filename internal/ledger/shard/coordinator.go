@@ -169,7 +169,7 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 	}
 	record := s.beginCoordinatorRecord(c, f.id, timestamp)
 	record.Result, record.Effects = result, s.scratch.effects.Effects()
-	s.history.Append(record)
+	s.appendCommitRecord(record)
 	if c.Type == command.TypeFreezeAccount || len(c.Operator) > 0 {
 		s.cancelFrozenOrders(f, timestamp)
 	}
