@@ -47,6 +47,8 @@ const (
 	inputGraceTick inputType = 9
 	// inputPing holds a shard that has no known leader.
 	inputPing inputType = 10
+	// inputRevokeCredential holds the ID of a revoked credential.
+	inputRevokeCredential inputType = 15
 	// inputLatestTime is the first input of an entry whose wall time is only a lower bound. It holds the upper bound.
 	inputLatestTime inputType = 20
 )
@@ -60,17 +62,18 @@ const (
 )
 
 var inputPayloads = [256]payloadEncoding{
-	inputCommand:      payloadBytes,
-	inputPacket:       payloadBytes,
-	inputTick:         payloadNumber,
-	inputElection:     payloadNumber,
-	inputAdvanceClock: payloadNumber,
-	inputSplit:        payloadBytes,
-	inputSeal:         payloadNumber,
-	inputCheckpoint:   payloadNumber,
-	inputGraceTick:    payloadNumber,
-	inputPing:         payloadNumber,
-	inputLatestTime:   payloadNumber,
+	inputCommand:          payloadBytes,
+	inputPacket:           payloadBytes,
+	inputTick:             payloadNumber,
+	inputElection:         payloadNumber,
+	inputAdvanceClock:     payloadNumber,
+	inputSplit:            payloadBytes,
+	inputSeal:             payloadNumber,
+	inputCheckpoint:       payloadNumber,
+	inputGraceTick:        payloadNumber,
+	inputPing:             payloadNumber,
+	inputLatestTime:       payloadNumber,
+	inputRevokeCredential: payloadNumber,
 }
 
 func appendEntryHeader(entry []byte, version byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -213,6 +216,9 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.SetLatestTime(int64(reader.Uint()))
 	case inputPing:
 		s.shard.PingShard(command.ShardID(reader.Uint()))
+	case inputRevokeCredential:
+		s.shard.RevokeCredential(reader.Uint())
+		s.publishRevocations()
 	case inputElection:
 		reader.Uint()
 		s.shard.ApplyElection()

@@ -21,17 +21,20 @@ type queryState struct {
 	imports            query.ImportCache
 }
 
-// timedQuery waits until its barrier is met for timestamp.
+// timedQuery waits until its barrier is met for timestamp, or for the credential revokedID.
 type timedQuery struct {
 	call      routing.Call
 	timestamp int64
 	barrier   command.Barrier
+	revokedID uint64
 }
 
 func (s *Server) isBarrierMet(waiting timedQuery) bool {
 	switch waiting.barrier {
 	case command.BarrierVoted:
 		return !s.shard.HasUndecidedVote(waiting.timestamp)
+	case command.BarrierRevoked:
+		return s.shard.IsRevocationComplete(waiting.revokedID)
 	case command.BarrierClosed:
 		return waiting.timestamp <= s.shard.GetClosedTimestamp()
 	default:
@@ -44,10 +47,13 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 	switch c.Barrier {
 	case command.BarrierAdvance, command.BarrierClosed:
 		timestamp := max(int64(c.Number), s.options.Runtime.WallTime(), s.shard.Clock())
-		s.queries.timed = append(s.queries.timed, timedQuery{call, timestamp, c.Barrier})
+		s.queries.timed = append(s.queries.timed, timedQuery{call: call, timestamp: timestamp, barrier: c.Barrier})
 		s.queries.advanceTo = max(s.queries.advanceTo, timestamp)
 	case command.BarrierVoted:
-		s.queries.timed = append(s.queries.timed, timedQuery{call, s.shard.Clock(), c.Barrier})
+		s.queries.timed = append(s.queries.timed, timedQuery{call: call, timestamp: s.shard.Clock(), barrier: c.Barrier})
+	case command.BarrierRevoked:
+		s.logRevocation(c.Number)
+		s.queries.timed = append(s.queries.timed, timedQuery{call: call, barrier: c.Barrier, revokedID: c.Number})
 	case command.BarrierKeptView:
 		s.serveKeptView(call, c)
 	case command.BarrierCheckpoint:

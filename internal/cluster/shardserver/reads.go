@@ -122,6 +122,8 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 	switch {
 	case !s.shard.Slots().Contains(c.Slot):
 		s.replies.add(call, routing.StatusWrongShard)
+	case s.shard.IsCredentialRevoked(c.CredentialID):
+		s.replies.add(call, routing.StatusCredentialRevoked)
 	case c.Type == command.TypeQuery:
 		return s.tryQuery(call, c)
 	case s.replies.isFull():

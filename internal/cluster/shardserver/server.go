@@ -64,6 +64,8 @@ type Options struct {
 	// once that is durable or is not needed. After a restart it may be called again for the same child.
 	// It runs on any goroutine.
 	OnSplit func(child Child, done func())
+	// Revocations, if set, is the node's list of revoked credentials.
+	Revocations RevocationList
 	// OnApplied, if set, receives after each entry a hash of the history records that it made and of
 	// the shard's protocol state. It must be equal on all replicas. It is too slow for production.
 	OnApplied func(shard command.ShardID, index, digest uint64)
@@ -116,6 +118,7 @@ type Server struct {
 	reads       readState
 	queries     queryState
 	checkpoints checkpointState
+	revocations revocationState
 	ticks       tickState
 	probeIndex  int
 	monitor     leaderMonitor
@@ -183,6 +186,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
 	s.version.entryVersion.Store(uint32(s.checkpoints.durable.entryVersion))
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
+	s.publishRevocations()
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
 		s.post(s.handOverSplit)
@@ -336,6 +340,8 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	if leadership != 0 {
 		s.transmitter = channel.NewTransmitter(s.shard.Channels(), s.options.Packets)
 		s.proposer.addControlInput(inputElection, 0)
+		s.revocations.checkedCount = 0
+		s.logKnownRevocations()
 		s.startTicks()
 		s.transmitter.Flush()
 	} else if !s.isStopped() {

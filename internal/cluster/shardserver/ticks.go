@@ -56,6 +56,7 @@ func (s *Server) runTick() {
 	} else if !s.ticks.inFlight {
 		s.ticks.idleTime += tickInterval
 	}
+	s.logKnownRevocations()
 	s.proposer.scheduleRound()
 	s.transmitter.Tick(now)
 	s.probeNextShards()

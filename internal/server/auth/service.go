@@ -21,8 +21,8 @@ type Registry interface {
 	ListCredentials(ctx context.Context) ([]*meridianv1.Credential, error)
 	// CatchUp returns once ListCredentials includes every change that was stored before the call, through any node.
 	CatchUp(ctx context.Context) error
-	// AwaitDistribution returns once the nodes that answer have the credentials that this node has.
-	AwaitDistribution(ctx context.Context)
+	// EnforceRevocation follows the PutCredential that revoked id. It returns nil only once every shard refuses that credential.
+	EnforceRevocation(ctx context.Context, id uint64) error
 }
 
 // Service implements the Credentials gRPC service. It must be registered with the operator role.
@@ -53,7 +53,7 @@ func (s *Service) CreateCredential(ctx context.Context, credential *meridianv1.C
 	return &meridianv1.CreatedCredential{Credential: credential, Token: token}, nil
 }
 
-// RevokeCredential takes effect on all nodes that this one reaches before it returns. It refuses the caller's own
+// RevokeCredential succeeds only once every shard enforces the revocation, also if an earlier call stored it. It refuses the caller's own
 // credential, and the registry refuses the last operator credential that never expires.
 func (s *Service) RevokeCredential(ctx context.Context, request *meridianv1.RevokeCredentialRequest) (*meridianv1.Credential, error) {
 	if request.Id == GetCredential(ctx).GetId() {
@@ -78,7 +78,10 @@ func (s *Service) RevokeCredential(ctx context.Context, request *meridianv1.Revo
 		return nil, describeRegistryError(err, "revoke credential %d", request.Id)
 	}
 	s.verifier.Revoke(request.Id)
-	s.registry.AwaitDistribution(ctx)
+	if err := s.registry.EnforceRevocation(ctx, request.Id); err != nil {
+		return nil, status.Errorf(codes.Unavailable,
+			"the revocation of credential %d is stored, but %v; the cluster completes it by itself, and a repeated request waits for that", request.Id, err)
+	}
 	return credential, nil
 }
 
@@ -91,13 +94,21 @@ func describeRegistryError(err error, format string, arguments ...any) error {
 	return status.Errorf(code, "%s: %s", fmt.Sprintf(format, arguments...), cause.Message())
 }
 
-// ListCredentials returns the credentials in order of creation.
+// ListCredentials returns the credentials in order of creation. It includes the revocations that only the node's shards
+// have, so a backup that asks a shard's leader after its cut gets every revocation that had succeeded.
 func (s *Service) ListCredentials(ctx context.Context, _ *meridianv1.ListCredentialsRequest) (*meridianv1.CredentialList, error) {
 	stored, err := s.registry.ListCredentials(ctx)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "list credentials: %v", err)
 	}
-	return &meridianv1.CredentialList{Credentials: slices.SortedFunc(slices.Values(stored), func(left, right *meridianv1.Credential) int {
+	listed := slices.SortedFunc(slices.Values(stored), func(left, right *meridianv1.Credential) int {
 		return cmp.Compare(left.CreateTime, right.CreateTime)
-	})}, nil
+	})
+	for index, credential := range listed {
+		if !credential.Revoked && s.verifier.isRevoked(credential.Id) {
+			listed[index] = credential.CloneVT()
+			listed[index].Revoked = true
+		}
+	}
+	return &meridianv1.CredentialList{Credentials: listed}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
 // expiryCheckInterval bounds how long a grant outlives its expiry if the clock steps forward.
@@ -32,7 +33,9 @@ type Verifier struct {
 
 	mutex   sync.Mutex
 	revoked map[uint64]struct{}
-	grants  map[*grant]struct{}
+	// revokedIDs has the keys of revoked, in the order of their addition.
+	revokedIDs []uint64
+	grants     map[*grant]struct{}
 }
 
 // grant is a call or a stream that is running under a credential.
@@ -61,7 +64,9 @@ func (v *Verifier) Revoke(ids ...uint64) {
 	defer v.mutex.Unlock()
 	previousCount := len(v.revoked)
 	for _, id := range ids {
-		v.revoked[id] = struct{}{}
+		if _, isKnown := v.revoked[id]; !isKnown {
+			v.revoked[id], v.revokedIDs = struct{}{}, append(v.revokedIDs, id)
+		}
 	}
 	if len(v.revoked) == previousCount {
 		return
@@ -71,6 +76,20 @@ func (v *Verifier) Revoke(ids ...uint64) {
 			active.cancel(newInvalidCredentialError(active.credential, "is revoked"))
 		}
 	}
+}
+
+// ListRevoked returns the revocation list in the order of addition. The caller must not modify it.
+func (v *Verifier) ListRevoked() []uint64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.revokedIDs
+}
+
+func (v *Verifier) isRevoked(id uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	_, isRevoked := v.revoked[id]
+	return isRevoked
 }
 
 // RefuseExpired makes the tokens that expire at or before expireTime expired, even if the clock is set back. The registry
@@ -97,7 +116,7 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithCancelCause(context.WithValue(parent, credentialKey{}, credential))
+	ctx, cancel := context.WithCancelCause(context.WithValue(routing.WithCredentialID(parent, credential.Id), credentialKey{}, credential))
 	if credential.ExpireTime != 0 && v.checkExpiry(credential, cancel) {
 		go v.watchExpiry(ctx, credential, cancel)
 	}

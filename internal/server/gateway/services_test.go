@@ -170,4 +170,4 @@ func TestHTTPStatusAndBody(t *testing.T) {
 
 func (memoryRegistry) CatchUp(context.Context) error { return nil }
 
-func (memoryRegistry) AwaitDistribution(context.Context) {}
+func (memoryRegistry) EnforceRevocation(context.Context, uint64) error { return nil }

@@ -236,7 +236,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	if compiled.Type == command.TypeResolve {
 		compiled.SetResolver(credential)
 	}
-	call.Caller = routing.MakeCaller(credential.Id)
+	call.Caller, compiled.CredentialID = routing.MakeCaller(credential.Id), credential.Id
 	if call.Class == routing.ClassSession {
 		if call.Sink = s.gateway.sessionCalls.admitCall(sessionCallKey{credential.Id, compiled.Actor, compiled.Type}, call.Sink); call.Sink == nil {
 			s.overloadedCount++

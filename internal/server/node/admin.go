@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
@@ -19,9 +19,6 @@ import (
 const (
 	// requestTimeout limits one request to the topology group. It covers an election.
 	requestTimeout = 5 * time.Second
-	// distributionMargin covers the answers that a silent node gets from peers before those have the new State.
-	distributionMargin     = 100 * time.Millisecond
-	distributionRetryDelay = 20 * time.Millisecond
 )
 
 // adminService implements the Cluster, Admin and Membership services, and auth.Registry.
@@ -31,6 +28,7 @@ type adminService struct {
 	meridianv1.UnimplementedMembershipServer
 	agent     *topology.Agent
 	authority *auth.Authority
+	queries   *query.Service
 	clock     *clusterclock.Clock
 	// awaitTime returns nil once authority.GetTime may be trusted.
 	awaitTime        func(context.Context) error
@@ -82,26 +80,6 @@ func (s *adminService) sendRequest(ctx context.Context, destination uint32, requ
 func (s *adminService) CatchUp(ctx context.Context) error {
 	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Barrier{Barrier: true}})
 	return err
-}
-
-// AwaitDistribution returns once each node has this node's State, or has been silent for so long that it no longer trusts its own.
-// It ignores the end of ctx, after which the caller would still report a success.
-func (s *adminService) AwaitDistribution(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.agent.GetSilenceTimeout()+distributionMargin)
-	defer cancel()
-	var requests sync.WaitGroup
-	for _, node := range listMemberIDs(s.agent.State()) {
-		requests.Go(func() {
-			// A lost connection fails a request at once, while the node still trusts its State.
-			for ; ctx.Err() == nil; time.Sleep(distributionRetryDelay) {
-				request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
-				if _, err := s.sendRequest(ctx, uint32(node), request); err == nil {
-					return
-				}
-			}
-		})
-	}
-	requests.Wait()
 }
 
 func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -17,6 +18,9 @@ const (
 	// firstAnswerTimeout is how long after the start a token waits for any other node to answer.
 	firstAnswerTimeout    = 2 * time.Second
 	freshnessPollInterval = 5 * time.Millisecond
+	// distributionMargin covers the answers that a silent node gets from peers before those have the new State.
+	distributionMargin     = 100 * time.Millisecond
+	distributionRetryDelay = 20 * time.Millisecond
 )
 
 var errRevocationsLost = errors.New("this node's copy of the topology is damaged, so it cannot check tokens until it reaches another node")
@@ -26,6 +30,33 @@ func (p *process) revokeCredentials(changes *meridianv1.Topology) {
 	for _, record := range changes.Credentials {
 		if record.Credential.GetRevoked() {
 			p.verifier.Revoke(record.Credential.Id)
+		}
+	}
+}
+
+// EnforceRevocation implements auth.Registry. Only the shards decide its result.
+func (s *adminService) EnforceRevocation(ctx context.Context, credentialID uint64) error {
+	var notifications sync.WaitGroup
+	notificationContext, cancelNotifications := context.WithTimeout(context.WithoutCancel(ctx), s.agent.GetSilenceTimeout()+distributionMargin)
+	defer cancelNotifications()
+	for _, node := range listMemberIDs(s.agent.State()) {
+		notifications.Go(func() { s.notifyNode(notificationContext, uint32(node)) })
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err := s.queries.RevokeCredential(ctx, credentialID)
+	notifications.Wait()
+	return err
+}
+
+// notifyNode returns once node has this node's State, and so has closed the connections of the revoked credentials, or when ctx
+// ends. That protects only what needs no shard, such as the status.
+func (s *adminService) notifyNode(ctx context.Context, node uint32) {
+	// A lost connection fails a request at once, while the node still trusts its State.
+	for ; ctx.Err() == nil; time.Sleep(distributionRetryDelay) {
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
+		if _, err := s.sendRequest(ctx, node, request); err == nil {
+			return
 		}
 	}
 }
@@ -63,8 +94,8 @@ func checkRevocations(ctx context.Context, agent *topology.Agent) error {
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-// gatedCluster refuses clients' calls while the node may lack a revocation. The router would hold them until it
-// reaches the shards, and then send those of a credential that has long been revoked.
+// gatedCluster refuses clients' calls while the node may lack a revocation. That covers one that is stored, but which a shard
+// has yet to log: an unfinished one, or one from before an upgrade.
 type gatedCluster struct {
 	routing.Cluster
 	agent *topology.Agent

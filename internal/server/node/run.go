@@ -247,7 +247,7 @@ func (p *process) openCore() (err error) {
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
 		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
 		ResidentBytes:    budget.residentBytes,
-		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
+		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,

@@ -25,7 +25,10 @@ func (p *process) openGateway(config *tls.Config) {
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
 	})
-	admin := &adminService{agent: p.core.Agent(), authority: p.authority, clock: p.core.Clock(), awaitTime: p.awaitTime, addresses: p.addresses, prepareFormation: p.prepareFormation}
+	admin := &adminService{
+		queries: queries, agent: p.core.Agent(), authority: p.authority, clock: p.core.Clock(),
+		awaitTime: p.awaitTime, addresses: p.addresses, prepareFormation: p.prepareFormation,
+	}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
