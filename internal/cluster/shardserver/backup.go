@@ -305,7 +305,7 @@ func (s *Server) describeCut() *meridianv1.ShardCut {
 	cut := &meridianv1.ShardCut{
 		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
 		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.isSealComplete(),
-		Index: s.appliedIndex, Time: s.getCutTime(),
+		Index: s.appliedIndex, Time: s.getCutTime(), ClusterVersion: uint32(s.ClusterVersion()),
 	}
 	for _, counts := range s.shard.Channels().ListCounts() {
 		cut.Channels = append(cut.Channels, &meridianv1.ChannelCounts{
