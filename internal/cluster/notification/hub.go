@@ -8,9 +8,11 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 const (
@@ -37,6 +39,8 @@ type Stream interface {
 	IsFull() bool
 	// IsClosed reports whether the connection has ended.
 	IsClosed() bool
+	// GetCredentialID returns that of the subscriber.
+	GetCredentialID() uint64
 }
 
 // Counters count the events since a Hub was created.
@@ -53,6 +57,8 @@ type Hub struct {
 
 	subscriptions subscriptionTable
 	unconfirmed   []*subscription
+	// revokedCredentials has the IDs that any shard has revoked. A node that is cut off from the topology learns of them only here.
+	revokedCredentials map[uint64]bool
 	// touched lists the subscriptions that the present task must flush.
 	touched []*subscription
 	// pollers covers all slots, or is empty if there is no subscription at a tick. The timer runs while it is not empty.
@@ -77,7 +83,7 @@ type Hub struct {
 func NewHub(cluster routing.Cluster, runtime platform.Runtime) *Hub {
 	return &Hub{
 		cluster: cluster, runtime: runtime, queue: runtime.NewQueue("notifications"),
-		subscriptions: subscriptionTable{byLocation: map[uint64][]*subscription{}},
+		subscriptions: subscriptionTable{byLocation: map[uint64][]*subscription{}}, revokedCredentials: map[uint64]bool{},
 	}
 }
 
@@ -100,6 +106,10 @@ func (h *Hub) Subscribe(stream Stream, token uint64, session command.Session, re
 }
 
 func (h *Hub) addSubscription(added *subscription) {
+	if h.revokedCredentials[added.stream.GetCredentialID()] {
+		added.end(shard.NewRevokedCredentialError())
+		return
+	}
 	location, keptCount := added.session.Location, 0
 	for _, other := range slices.Backward(h.subscriptions.byLocation[location]) {
 		if other.stream == added.stream && other.session == added.session {
@@ -142,6 +152,24 @@ func (h *Hub) endDeadSubscriptions(location, ended, opened, polledSerial uint64)
 			})
 		}
 	}
+}
+
+// revokeCredentials consumes reader, which holds credential IDs, ends their subscriptions and returns their number. It precedes
+// the notifications of the same reply, which may have committed after a revocation.
+func (h *Hub) revokeCredentials(reader *codec.Reader) (readCount uint64) {
+	knownCount := len(h.revokedCredentials)
+	for ; reader.Len() > 0; readCount++ {
+		h.revokedCredentials[reader.Fixed64()] = true
+	}
+	if len(h.revokedCredentials) > knownCount {
+		for _, s := range h.subscriptions.ordered {
+			if h.revokedCredentials[s.stream.GetCredentialID()] {
+				s.gaps = nil
+				s.end(shard.NewRevokedCredentialError())
+			}
+		}
+	}
+	return readCount
 }
 
 // flushSubscriptions passes the touched subscriptions' output to their streams, and removes those that have ended.

@@ -27,17 +27,22 @@ type poll struct {
 	cursor cursor
 	// filterID is that of the previous reply, and takes the place of live.locations. With 0, the leader builds a new filter.
 	filterID uint64
+	// revocationCount is the number of the shard's revoked credentials that earlier replies have listed.
+	revocationCount uint64
 	// live has the subscriptions that the previous reply covered, and joining the others.
 	live, joining selection
 }
 
 func (p *poll) append(buffer []byte) []byte {
-	return p.joining.append(p.live.append(codec.AppendFixed64(p.cursor.append(buffer), p.filterID)))
+	buffer = codec.AppendUint(codec.AppendFixed64(p.cursor.append(buffer), p.filterID), p.revocationCount)
+	return p.joining.append(p.live.append(buffer))
 }
 
 func decodePoll(payload []byte) (poll, error) {
 	reader := codec.NewReader(payload)
-	decoded := poll{cursor: readCursor(&reader), filterID: reader.Fixed64(), live: readSelection(&reader), joining: readSelection(&reader)}
+	decoded := poll{
+		cursor: readCursor(&reader), filterID: reader.Fixed64(), revocationCount: reader.Uint(), live: readSelection(&reader), joining: readSelection(&reader),
+	}
 	return decoded, reader.Err()
 }
 
@@ -67,7 +72,8 @@ func readSelection(reader *codec.Reader) selection {
 }
 
 // replyHeader starts the reply to a poll. Three sections follow: the bounds of the live incarnations of the poll's locations
-// that belong to the shard, and the notifications of poll.joining and of poll.live.
+// that belong to the shard, and the notifications of poll.joining and of poll.live. The rest is the IDs of the
+// revoked credentials beyond poll.revocationCount.
 type replyHeader struct {
 	// filterID is 0 if the poll must be repeated with its locations. The reply then has nothing else.
 	filterID uint64

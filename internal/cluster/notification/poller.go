@@ -34,6 +34,8 @@ type poller struct {
 	filterID     uint64
 	// filterGeneration is the Hub's at the last poll.
 	filterGeneration uint64
+	// revocationCount is that of the next poll.
+	revocationCount uint64
 
 	// token identifies the last poll, which covers the subscriptions up to polledSerial. Those that join get no
 	// notification up to joinTimestamp.
@@ -84,7 +86,10 @@ func (p *poller) buildPoll() routing.Call {
 		p.filterID, p.filterGeneration = 0, h.filterGeneration
 	}
 	joiners := h.subscriptions.listBetween(p.joinedSerial, math.MaxUint64)
-	built := poll{cursor: p.cursor, filterID: p.filterID, live: selection{after: p.through}, joining: selection{math.MaxInt64, listLocations(joiners)}}
+	built := poll{
+		cursor: p.cursor, filterID: p.filterID, revocationCount: p.revocationCount,
+		live: selection{after: p.through}, joining: selection{math.MaxInt64, listLocations(joiners)},
+	}
 	if p.filterID == 0 {
 		built.live.locations = listLocations(h.subscriptions.listBetween(0, p.joinedSerial))
 	}
@@ -143,6 +148,7 @@ func (p *poller) handleReply(payload []byte) {
 		p.filterID = 0
 		return
 	}
+	p.revocationCount += h.revokeCredentials(&reader)
 	p.addGaps(&header)
 	p.distributeNotifications(joining, p.joinedSerial, p.polledSerial)
 	p.distributeNotifications(live, 0, p.joinedSerial)

@@ -32,6 +32,7 @@ type Source interface {
 	GetClosedTimestamp() int64
 	HasReservations(account uint64) bool
 	GetLiveIncarnations(location uint64) (ended, opened uint64)
+	ListRevokedCredentials() []uint64
 }
 
 // ReplyFunc answers call. payload is valid only during the call.
@@ -171,7 +172,7 @@ func (p *Publisher) FailPolls(now time.Duration, status routing.Status, reply Re
 
 // hasReply advances the cursor of waiting over the notifications that its filter does not select.
 func (p *Publisher) hasReply(waiting *waitingPoll) bool {
-	if waiting.filter == nil || waiting.isNewFilter || len(waiting.joining.locations) > 0 || !p.log.isValid(waiting.cursor) {
+	if waiting.filter == nil || waiting.isNewFilter || len(waiting.joining.locations) > 0 || !p.log.isValid(waiting.cursor) || len(p.listNewRevocations(waiting)) > 0 {
 		return true
 	}
 	for unread := p.log.getUnread(waiting.cursor); len(unread) > 0; unread = unread[1:] {
@@ -210,7 +211,15 @@ func (p *Publisher) appendReply(buffer []byte, waiting *waitingPoll) []byte {
 	}
 	buffer = appendSelected(buffer, unread, after, waiting.filter.mayContain)
 	waiting.filter.addLocations(waiting.joining.locations)
+	for _, credentialID := range p.listNewRevocations(waiting) {
+		buffer = codec.AppendFixed64(buffer, credentialID)
+	}
 	return buffer
+}
+
+func (p *Publisher) listNewRevocations(waiting *waitingPoll) []uint64 {
+	credentialIDs := p.source.ListRevokedCredentials()
+	return credentialIDs[min(waiting.revocationCount, uint64(len(credentialIDs))):]
 }
 
 func (p *Publisher) appendIncarnations(buffer []byte, locations []uint64) []byte {

@@ -55,6 +55,9 @@ func (s *subscription) touch() {
 }
 
 func (s *subscription) addNotification(n *shard.Notification) {
+	if s.isEnded() {
+		return
+	}
 	if s.touch(); s.isFull || len(n.Body) == 0 {
 		slot := command.AccountSlot(n.Account)
 		s.addGap(command.SlotRange{First: slot, Last: slot})

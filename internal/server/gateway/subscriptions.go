@@ -85,3 +85,6 @@ func (e *exchange) IsFull() bool { return e.isOutputFull() }
 
 // IsClosed implements notification.Stream.
 func (e *exchange) IsClosed() bool { return e.ctx.Err() != nil }
+
+// GetCredentialID implements notification.Stream.
+func (e *exchange) GetCredentialID() uint64 { return e.credential.GetId() }
