@@ -26,6 +26,13 @@ func enableDirectIO(file vfs.File) (device BlockDevice, isEnabled bool) {
 	return systemDevice{file}, true
 }
 
+func evictSystemPages(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 func (d systemDevice) ReadBlocks(blocks []byte, offset int64) (int, error) {
 	return d.file.ReadAt(blocks, offset)
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"syscall"
 
@@ -40,6 +41,33 @@ func CreateDirectory(files vfs.FS, directory string) error {
 		}
 	}
 	return nil
+}
+
+// PageEvicter drops the clean pages of an open file from the page cache. If a file of Options.FS implements it, the log uses
+// that in place of the system call.
+type PageEvicter interface{ EvictCachedPages() error }
+
+// readDurableFile returns the content that path will have after a power loss, in buffer if that is large enough.
+//
+// A killed process may have left a frame unsynced, so the file is synced. A process whose sync failed leaves worse: Linux marks
+// those pages clean, so that reads return them and every later sync succeeds without writing them. They are evicted. Writing the last
+// frame again would be no remedy, because a power loss could then tear a frame that was acknowledged.
+func readDurableFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.SyncData(), evictCachedPages(file), file.Close()); err != nil {
+		return nil, err
+	}
+	return readFile(files, path, buffer, math.MaxInt64)
+}
+
+func evictCachedPages(file vfs.File) error {
+	if evicter, isEvicter := file.(PageEvicter); isEvicter {
+		return evicter.EvictCachedPages()
+	}
+	return evictSystemPages(file)
 }
 
 // readFile returns the first maxBytes of path, in buffer if that is large enough.

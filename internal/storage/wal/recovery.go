@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -47,12 +46,13 @@ func (l *Log) recover() error {
 	scanner := segmentScanner{salt: l.salt, visit: l.options.Replay, tail: tail{segment: l.segments.first}}
 	var data []byte
 	for number := l.segments.first; number <= l.segments.last; number++ {
-		maxBytes := int64(math.MaxInt64)
-		if number > scanner.tail.segment+minSpareCount {
+		if path := l.segments.getPath(number); number > scanner.tail.segment+minSpareCount {
 			// Whole segments without a frame precede this one, so it is a spare unless it starts with a frame.
-			maxBytes = sectorBytes
+			data, err = readFile(files, path, data, sectorBytes)
+		} else {
+			data, err = readDurableFile(files, path, data)
 		}
-		if data, err = readFile(files, l.segments.getPath(number), data, maxBytes); err != nil {
+		if err != nil {
 			return err
 		}
 		if err := scanner.scanSegment(number, data); err != nil {
@@ -69,26 +69,7 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	// A killed process may have left its last frame unsynced: a part of it in the next segment, or all of it in this one.
-	if l.tail.segment < l.segments.last {
-		if err := l.openSyncedSegment(l.tail.segment + 1); err != nil {
-			return err
-		}
-		if err := l.file.Close(); err != nil {
-			return err
-		}
-	}
-	return l.openSyncedSegment(l.tail.segment)
-}
-
-func (l *Log) openSyncedSegment(number uint64) error {
-	if err := l.openSegment(number); err != nil {
-		return err
-	}
-	if err := l.file.SyncData(); err != nil {
-		return errors.Join(err, l.file.Close())
-	}
-	return nil
+	return l.openSegment(l.tail.segment)
 }
 
 // loadSalt reads the format file, or creates it for a new log.

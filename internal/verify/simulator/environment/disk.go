@@ -43,7 +43,7 @@ func newDisk(environment *Environment) *Disk {
 	return &Disk{SyncLatency: DefaultSyncLatency, environment: environment, files: vfs.NewCrashableMem(), cache: newPageCache()}
 }
 
-// HasUnsyncedFile reports whether a file whose path ends with suffix has been written since its last sync.
+// HasUnsyncedFile reports whether a file whose path ends with suffix has been written since its last sync, or has pages of a failed one.
 func (d *Disk) HasUnsyncedFile(suffix string) bool { return d.cache.hasDirtyFile(suffix) }
 
 // SetFull makes every write that extends a file fail with ENOSPC, or ends that.
@@ -67,8 +67,8 @@ func (d *Disk) measureFiles(path string) (totalBytes int64) {
 	return totalBytes
 }
 
-// FailNextSync makes the next sync of a file or directory whose path matches fail with EIO, and leaves
-// its writes unsynced. nil cancels that.
+// FailNextSync makes the next sync of a file or directory whose path matches fail with EIO. No later sync
+// writes the file's dirty pages: see failed_sync.go. nil cancels that.
 func (d *Disk) FailNextSync(matches func(path string) bool) {
 	if matches == nil {
 		d.failsSync.Store(nil)
@@ -78,7 +78,7 @@ func (d *Disk) FailNextSync(matches func(path string) bool) {
 }
 
 // SaveImage returns the synced state.
-func (d *Disk) SaveImage() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
+func (d *Disk) SaveImage() Image { return Image{d.cache.cloneDurableFiles(d.files)} }
 
 // RestoreImage rolls the disk back to image. The node must have no process.
 func (d *Disk) RestoreImage(image Image) { d.replaceFiles(image.files.CrashClone(vfs.CrashCloneCfg{})) }
@@ -113,7 +113,7 @@ func (d *Disk) newMount() *mount {
 }
 
 func (d *Disk) cloneAfterPowerLoss(seed uint64) *vfs.MemFS {
-	durable := d.files.CrashClone(vfs.CrashCloneCfg{})
+	durable := d.cache.cloneDurableFiles(d.files)
 	if d.HasWriteBack {
 		d.cache.writeBack(d.files, durable, seed, d.getCachedTear())
 	}

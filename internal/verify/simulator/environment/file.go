@@ -1,6 +1,7 @@
 package environment
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -47,7 +48,7 @@ func (f *file) Sync() error {
 	return f.mount.modify(func() error {
 		if matches := f.mount.disk.failsSync.Load(); matches != nil && (*matches)(f.path) {
 			f.mount.disk.failsSync.Store(nil)
-			return &os.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
+			return cmp.Or[error](f.markDirtyPagesClean(), &os.PathError{Op: "sync", Path: f.path, Err: syscall.EIO})
 		}
 		f.mount.syncCount.Add(1)
 		f.mount.cache.recordSync(f.path)
@@ -80,7 +81,7 @@ func (f *file) write(data []byte, offset int64, tear tearFunc, writeAll func() (
 		}
 		f.mount.cutPower()
 	}
-	f.mount.cache.recordWrite(f.path)
+	f.mount.cache.recordWrite(f.path, offset, len(data))
 	return writeAll()
 }
 

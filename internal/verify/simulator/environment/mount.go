@@ -118,7 +118,10 @@ func (m *mount) Link(oldPath, newPath string) error {
 }
 
 func (m *mount) Rename(oldPath, newPath string) error {
-	return m.changeEntries(func() error { return m.MemFS.Rename(oldPath, newPath) }, oldPath, newPath)
+	return m.modify(func() error {
+		m.cache.recordRename(oldPath, newPath)
+		return m.MemFS.Rename(oldPath, newPath)
+	})
 }
 
 // Remove does not count toward a power loss, because Pebble removes obsolete files on its own goroutine.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"strings"
@@ -17,18 +18,23 @@ import (
 type pageCache struct {
 	mutex      sync.Mutex
 	dirtyFiles map[string]bool
+	// unwrittenFiles holds what failed syncs have left, by path.
+	unwrittenFiles map[string]unwrittenPages
 	// changedEntries holds, for each directory, the paths that were created, removed or renamed since its last sync.
 	changedEntries map[string]map[string]bool
 }
 
 func newPageCache() *pageCache {
-	return &pageCache{dirtyFiles: map[string]bool{}, changedEntries: map[string]map[string]bool{}}
+	return &pageCache{dirtyFiles: map[string]bool{}, unwrittenFiles: map[string]unwrittenPages{}, changedEntries: map[string]map[string]bool{}}
 }
 
-func (c *pageCache) recordWrite(filePath string) {
+func (c *pageCache) recordWrite(filePath string, offset int64, length int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dirtyFiles[filePath] = true
+	for start, page := range c.unwrittenFiles[filePath] {
+		page.isDirty = page.isDirty || start < offset+int64(length) && offset < start+blockBytes
+	}
 }
 
 // recordSync takes the path of a file or of a directory.
@@ -37,6 +43,7 @@ func (c *pageCache) recordSync(syncedPath string) {
 	defer c.mutex.Unlock()
 	delete(c.dirtyFiles, syncedPath)
 	delete(c.changedEntries, syncedPath)
+	maps.DeleteFunc(c.unwrittenFiles[syncedPath], func(_ int64, page *unwrittenPage) bool { return page.isDirty })
 }
 
 // recordEntryChange notes that each of entryPaths now names another file or directory, or none.
@@ -49,12 +56,17 @@ func (c *pageCache) recordEntryChange(entryPaths ...string) {
 			c.changedEntries[directory] = map[string]bool{}
 		}
 		c.changedEntries[directory][entryPath] = true
-		for filePath := range c.dirtyFiles {
-			if rest, hasPrefix := strings.CutPrefix(filePath, entryPath); hasPrefix && (rest == "" || rest[0] == '/') {
-				delete(c.dirtyFiles, filePath)
-			}
-		}
+		deleteFilesBelow(c.dirtyFiles, entryPath)
+		deleteFilesBelow(c.unwrittenFiles, entryPath)
 	}
+}
+
+// deleteFilesBelow deletes entryPath from files, and all paths below it.
+func deleteFilesBelow[Value any](files map[string]Value, entryPath string) {
+	maps.DeleteFunc(files, func(filePath string, _ Value) bool {
+		rest, hasPrefix := strings.CutPrefix(filePath, entryPath)
+		return hasPrefix && (rest == "" || rest[0] == '/')
+	})
 }
 
 func (c *pageCache) hasDirtyFile(suffix string) bool {
@@ -62,6 +74,11 @@ func (c *pageCache) hasDirtyFile(suffix string) bool {
 	defer c.mutex.Unlock()
 	for filePath := range c.dirtyFiles {
 		if strings.HasSuffix(filePath, suffix) {
+			return true
+		}
+	}
+	for filePath, pages := range c.unwrittenFiles {
+		if len(pages) > 0 && strings.HasSuffix(filePath, suffix) {
 			return true
 		}
 	}

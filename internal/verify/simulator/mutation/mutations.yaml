@@ -384,3 +384,9 @@
   file: internal/ledger/economy/evaluate_items.go
   original: "node.row, row.Quantity)"
   mutated: "node.row, row.Quantity); row.isGone = false"
+- name: replay-pages-of-failed-sync
+  expected_violation: "has lost synced log frames"
+  target: replica
+  file: internal/storage/wal/files.go
+  original: "file.SyncData(), evictCachedPages(file), "
+  mutated: "file.SyncData(), "
