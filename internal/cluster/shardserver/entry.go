@@ -51,6 +51,8 @@ const (
 	inputRevokeCredential inputType = 15
 	// inputLatestTime is the first input of an entry whose wall time is only a lower bound. It holds the upper bound.
 	inputLatestTime inputType = 20
+	// inputArchiveManifest holds an encoded history.ArchiveManifest that a replica proposes.
+	inputArchiveManifest inputType = 21
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -72,6 +74,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputCheckpoint:       payloadNumber,
 	inputGraceTick:        payloadNumber,
 	inputPing:             payloadNumber,
+	inputArchiveManifest:  payloadBytes,
 	inputLatestTime:       payloadNumber,
 	inputRevokeCredential: payloadNumber,
 }
@@ -214,6 +217,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.ApplyGraceTick(reader.Uint())
 	case inputLatestTime:
 		s.shard.SetLatestTime(int64(reader.Uint()))
+	case inputArchiveManifest:
+		return s.applyManifestProposal(reader.Bytes())
 	case inputPing:
 		s.shard.PingShard(command.ShardID(reader.Uint()))
 	case inputRevokeCredential:

@@ -68,8 +68,16 @@ func (c *testCluster) archiveFirstSegments(archive *history.Archive, account uin
 	}
 	c.groups[1].RequestCheckpoint()
 	c.environment.RunFor(time.Second)
-	for hasAdvanced := true; hasAdvanced; {
-		hasAdvanced, _ = archive.Advance()
+	c.drainArchive(archive)
+}
+
+// drainArchive advances archive until nothing is due, before and after the entry and the checkpoint that allow deletions.
+func (c *testCluster) drainArchive(archive *history.Archive) {
+	for range 2 {
+		for hasAdvanced := true; hasAdvanced; {
+			hasAdvanced, _ = archive.Advance()
+		}
+		c.environment.RunFor(time.Second)
 	}
 }
 
@@ -133,9 +141,7 @@ func TestLeaderWithAllSegmentsLogsNoRepeatThatAFollowerMayHaveDropped(t *testing
 			}
 			group.RequestCheckpoint()
 			c.environment.RunFor(time.Second)
-			for hasAdvanced := true; hasAdvanced; {
-				hasAdvanced, _ = archive.Advance()
-			}
+			c.drainArchive(archive)
 			if !keepsArchive {
 				archive = nil
 			}
@@ -168,13 +174,15 @@ func TestOpenThatNeedsADeletedSegmentWithoutAnArchiveReportsDamage(t *testing.T)
 	c.reopenFirstShard(history.Options{Archive: archive, SegmentBytes: 4096, MemtablePostingCount: 1 << 24}, true)
 	c.archiveFirstSegments(archive, c.newAccount(c.slotMap.Ranges[0].Slots))
 	group := c.groups[1]
+	// An earlier release deleted segments that no run covered. This manifest allows the two pages of one to be missing.
+	group.server.proposer.addEncodedInput(appendInput(nil, inputArchiveManifest, []byte{2, 0}))
+	c.environment.RunFor(time.Second)
+	group.RequestCheckpoint()
+	c.environment.RunFor(time.Second)
 	group.server.Close(func() {})
 	c.environment.RunFor(time.Second)
-	// An earlier release wrote no marker, and deleted segments that no run covered.
-	for _, name := range []string{"0000000000.dropped", "0000000000.segment"} {
-		if err := c.fs.Remove(c.fs.PathJoin(getDirectory(1), historyDirectoryName, name)); err != nil {
-			t.Fatal(err)
-		}
+	if err := c.fs.Remove(c.fs.PathJoin(getDirectory(1), historyDirectoryName, "0000000000.segment")); err != nil {
+		t.Fatal(err)
 	}
 	options := group.server.options
 	options.History.Archive = nil

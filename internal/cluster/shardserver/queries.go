@@ -56,6 +56,8 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 		s.queries.timed = append(s.queries.timed, timedQuery{call: call, barrier: c.Barrier, revokedID: c.Number})
 	case command.BarrierKeptView:
 		s.serveKeptView(call, c)
+	case command.BarrierArchiveManifest:
+		s.logManifestProposal(call, c)
 	case command.BarrierCheckpoint:
 		s.queries.awaitingCheckpoint = append(s.queries.awaitingCheckpoint, call)
 		s.requestUrgentCheckpoint()

@@ -194,6 +194,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		return nil, replica.Checkpoint{}, err
 	}
 	s.publishStats(0)
+	s.startManifestProposals()
 	return s, s.checkpoints.durable.host, nil
 }
 

@@ -126,9 +126,11 @@ const (
 	BarrierRevoked Barrier = 8
 	// BarrierNotifications waits for the notifications that Payload, a poll of package notification, asks for.
 	BarrierNotifications Barrier = 7
+	// BarrierArchiveManifest waits for nothing more. It logs Payload, a replica's proposal for the manifest of the archived history.
+	BarrierArchiveManifest Barrier = 20
 )
 
 var knownBarriers = [256]bool{
 	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
-	BarrierVoted: true, BarrierRevoked: true, BarrierNotifications: true,
+	BarrierVoted: true, BarrierRevoked: true, BarrierNotifications: true, BarrierArchiveManifest: true,
 }

@@ -59,7 +59,7 @@ type Archive struct {
 	ListObjectNames func(prefix string) ([]string, error)
 	// ProgressCount rises while Advance reads a segment or an object.
 	ProgressCount atomic.Uint64
-	// IsRedundant lets a log delete all but its newest LocalSegmentCount sealed segments.
+	// IsRedundant lets a log delete the segments of its ArchiveManifest, apart from its newest LocalSegmentCount sealed ones.
 	IsRedundant       bool
 	LocalSegmentCount uint64
 	// WaitBeforeRetry blocks for a while after a duplicate check or an Open has failed with err, which wraps
@@ -77,6 +77,8 @@ type archiveProgress struct {
 	mutex sync.Mutex
 	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
 	archivedCount, droppedCount atomic.Uint64
+	// redundantPageCount is that of the last confirmed state. An Open would take any further deletion for damage.
+	redundantPageCount atomic.Uint64
 	// checkedCount is the number of receipts that repairReceipts has checked.
 	checkedCount atomic.Uint64
 	// presentCount, which belongs to Advance, is the number of segments that storeMissingObject has checked.
@@ -106,7 +108,7 @@ func (l *Log) UsesArchive() bool {
 // getFreezePageNumber returns the page at which the segment of firstPage may be dropped. A memtable that starts at
 // firstPage is frozen there, so that an Open needs no segment that should be dropped.
 func (l *Log) getFreezePageNumber(firstPage uint64) uint64 {
-	if l.archive == nil || !l.archive.IsRedundant {
+	if !l.isArchiveRedundant() {
 		return math.MaxUint64
 	}
 	return (firstPage/l.segments.pagesPerSegment + l.archive.LocalSegmentCount + 1) * l.segments.pagesPerSegment
@@ -167,8 +169,8 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 		}
 		hasAdvanced = true
 	}
-	droppableCount := min(progress.archivedCount.Load(), l.indexedSegmentCount.Load())
-	if number := progress.droppedCount.Load(); l.archive.IsRedundant && number < droppableCount && sealedCount-number > l.archive.LocalSegmentCount {
+	droppableCount := min(progress.archivedCount.Load(), l.getDroppableCount(progress.redundantPageCount.Load()))
+	if number := progress.droppedCount.Load(); number < droppableCount {
 		// The receipt may be old, or from another archive, so the object is verified again.
 		digest, err := l.storeSegment(number)
 		if err == nil {
@@ -333,11 +335,8 @@ func (l *Log) dropSegment(number uint64, digest []byte) error {
 	} else if !bytes.Equal(recorded, digest) {
 		return fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt)
 	}
-	// This also covers the receipt, whose own sync may have failed for a transient cause, or not have run.
-	if err := errors.Join(l.directory.writeDropMarker(number+1), l.directory.sync()); err != nil {
-		return err
-	}
-	if err := l.directory.fs.Remove(l.directory.getPath(makeDropMarkerName(number))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The receipt's own sync may have failed for a transient cause, or not have run.
+	if err := l.directory.sync(); err != nil {
 		return err
 	}
 	defer l.segments.closeFiles(false)

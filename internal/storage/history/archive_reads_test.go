@@ -39,8 +39,8 @@ func TestOpenWaitsForSegmentsThatAreOnlyInTheArchive(t *testing.T) {
 	requireNoError(t, f.drainArchive())
 	f.node.Kill()
 	requireNoError(t, f.node.Disk().Files().Remove("history/"+makeSegmentName(0)))
-	// Only an earlier release leaves such a directory, and it wrote no drop marker.
-	requireNoError(t, f.node.Disk().Files().Remove("history/"+makeDropMarkerName(0)))
+	// Only an earlier release leaves such a directory.
+	f.downgradeState()
 	store.isDown = true
 	if f.start(); retryCount != 3 {
 		t.Fatalf("Open retried %d times, expected 3", retryCount)

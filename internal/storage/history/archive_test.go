@@ -46,7 +46,17 @@ func newArchivedFixture(t *testing.T, store *memoryStore) *fixture {
 	return f
 }
 
+// drainArchive does all that is due. With a redundant archive that includes the proposal and the checkpoint that allow deletions.
 func (f *fixture) drainArchive() error {
+	if err := f.advanceArchiveUntilIdle(); err != nil || !f.options.Archive.IsRedundant || !f.process.IsAlive() {
+		return err
+	}
+	replicateProposals(f)
+	f.saveCheckpoint()
+	return f.advanceArchiveUntilIdle()
+}
+
+func (f *fixture) advanceArchiveUntilIdle() error {
 	for {
 		if hasAdvanced, err := f.options.Archive.Advance(); err != nil || !hasAdvanced {
 			return err

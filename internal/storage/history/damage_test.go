@@ -54,10 +54,6 @@ func TestScrubAndExportFindDamageInEveryFile(t *testing.T) {
 	requireNoError(t, err)
 	disk := f.node.Disk()
 	for _, name := range names {
-		if strings.HasSuffix(name, dropMarkerSuffix) {
-			// It has no content, and Open and Export write it again.
-			continue
-		}
 		path := "history/" + name
 		for description, damage := range map[string]func() error{
 			"missing":     func() error { return disk.Files().Remove(path) },

@@ -20,7 +20,7 @@ const (
 	receiptSuffix = ".receipt"
 	// partialSuffix marks a receipt that is being written.
 	partialSuffix = ".partial"
-	// dropMarkerSuffix marks an empty file whose number is how many segments the log has deleted, or is about to.
+	// dropMarkerSuffix marks an empty file of the third release, whose number is how many segments the log took for deleted.
 	dropMarkerSuffix = ".dropped"
 )
 
@@ -31,8 +31,6 @@ func makeSegmentName(number uint64) string { return makeFileName(number, segment
 func makeRunName(number uint64) string { return makeFileName(number, runSuffix) }
 
 func makeReceiptName(number uint64) string { return makeFileName(number, receiptSuffix) }
-
-func makeDropMarkerName(count uint64) string { return makeFileName(count, dropMarkerSuffix) }
 
 // parseFileName returns the arguments of makeFileName, or an empty suffix for any other name.
 func parseFileName(name string) (number uint64, suffix string) {
@@ -90,11 +88,6 @@ func classifyFileError(err error) error {
 		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
 	}
 	return err
-}
-
-// writeDropMarker records that the first droppedCount segments need no local file. It does not sync the directory.
-func (d directory) writeDropMarker(droppedCount uint64) error {
-	return d.writeFile(makeDropMarkerName(droppedCount), strings.NewReader(""))
 }
 
 // writeFile creates a synced file with the content of source.

@@ -1,12 +1,6 @@
 package history
 
-import (
-	"fmt"
-	"math"
-	"slices"
-
-	"github.com/dovetailforge/meridian/internal/base/platform"
-)
+import "slices"
 
 // storedFile is a file that a state needs. Exports, their verification and the scrub all work from listFiles.
 type storedFile struct {
@@ -40,15 +34,17 @@ func HasDroppedSegments(names []string) bool {
 	return slices.Contains(names, makeReceiptName(0)) && !slices.Contains(names, makeSegmentName(0))
 }
 
-// getMaxDroppedCount returns the number of the last drop marker in the sorted names. Earlier releases wrote none, and
-// may have dropped any segment that has a receipt.
-func getMaxDroppedCount(names []string) uint64 {
-	for _, name := range slices.Backward(names) {
-		if number, suffix := parseFileName(name); suffix == dropMarkerSuffix {
-			return number
+// getMaxDroppedCount returns the number of segments that the state may lack. Until a state of an earlier release has a
+// manifest, that is the number of the last drop marker in the sorted names, or any number without a marker.
+func (s *state) getMaxDroppedCount(names []string) uint64 {
+	if s.archiveManifest.inheritedPageCount == unknownPageCount {
+		for _, name := range slices.Backward(names) {
+			if number, suffix := parseFileName(name); suffix == dropMarkerSuffix {
+				return number
+			}
 		}
 	}
-	return math.MaxUint64
+	return s.archiveManifest.getDroppablePageCount() / s.pagesPerSegment
 }
 
 // countArchivedSegments derives the counts from names, the sorted content of the state's directory. It checks that
@@ -61,13 +57,13 @@ func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err
 	for counts.archivedCount < s.getSealedCount() && hasFile(makeReceiptName(counts.archivedCount)) {
 		counts.archivedCount++
 	}
-	maxDroppedCount := min(counts.archivedCount, getMaxDroppedCount(names))
+	maxDroppedCount := min(counts.archivedCount, s.getMaxDroppedCount(names))
 	for counts.droppedCount < maxDroppedCount && !hasFile(makeSegmentName(counts.droppedCount)) {
 		counts.droppedCount++
 	}
 	for number := counts.droppedCount; number < s.getSegmentCount(); number++ {
 		if !hasFile(makeSegmentName(number)) {
-			return counts, fmt.Errorf("%s is missing, and at most %d segments were moved to the archive: %w", makeSegmentName(number), maxDroppedCount, platform.ErrCorrupt)
+			return counts, newMissingSegmentError(number, maxDroppedCount)
 		}
 	}
 	return counts, nil

@@ -59,6 +59,8 @@ type Log struct {
 	indexedSegmentCount atomic.Uint64
 	archivedTimestamps  timestampCache
 	reportDamage        func(error)
+	// inheritedPageCount is what the log lacked when it opened a state of an earlier release, or else unknownPageCount.
+	inheritedPageCount uint64
 	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
 	sealedTimestamp atomic.Int64
 
@@ -96,6 +98,8 @@ type Log struct {
 	hasJobTask bool
 	// sequence is that of the last state, and confirmedSequence that of the last confirmed one.
 	sequence, confirmedSequence uint64
+	// archiveManifest changes only on the apply queue.
+	archiveManifest ArchiveManifest
 	// obsoleteRuns have been merged, but a state that may still be opened lists them.
 	obsoleteRuns []*run
 	taskCount    int

@@ -42,17 +42,13 @@ func TestMissingOldestSegmentWithAReceiptIsDamage(t *testing.T) {
 
 func TestLogOfAnEarlierReleaseOpensAndRecordsItsDroppedSegments(t *testing.T) {
 	f := newDroppingFixture(t, &memoryStore{}, 3000)
-	names, err := f.log.directory.listNames()
-	requireNoError(t, err)
-	for _, name := range names {
-		if _, suffix := parseFileName(name); suffix != segmentSuffix && suffix != runSuffix && suffix != receiptSuffix {
-			requireNoError(t, f.options.FS.Remove("history/"+name))
-		}
-	}
 	f.node.Kill()
+	f.downgradeState()
 	f.options.Archive.IsRedundant = false
 	f.start()
 	f.assertLog(f.log, f.records, 10)
+	replicateProposals(f)
+	f.saveCheckpoint()
 	f.node.PowerOff()
 	files := f.node.Disk().Files()
 	requireNoError(t, files.Remove("history/"+makeSegmentName(f.log.archiveProgress.droppedCount.Load())))

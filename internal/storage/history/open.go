@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -119,6 +118,7 @@ func newLog(options Options, opened state) *Log {
 		version:           new(version).acquire(),
 		sequence:          opened.sequence,
 		confirmedSequence: opened.sequence,
+		archiveManifest:   opened.archiveManifest,
 	}
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
@@ -169,7 +169,7 @@ func (l *Log) restoreState(opened state) error {
 }
 
 // deleteUnlistedFiles deletes the files that opened does not use. It checks that no segment is
-// missing, and sets l.archiveProgress and the drop marker.
+// missing, and sets l.archiveProgress and l.inheritedPageCount.
 func (l *Log) deleteUnlistedFiles(opened state) error {
 	names, err := l.directory.listNames()
 	if err != nil {
@@ -181,15 +181,13 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 	}
 	l.archiveProgress.archivedCount.Store(counts.archivedCount)
 	l.archiveProgress.droppedCount.Store(counts.droppedCount)
-	markerName := makeDropMarkerName(counts.droppedCount)
-	if !slices.Contains(names, markerName) {
-		if err := errors.Join(l.directory.writeDropMarker(counts.droppedCount), l.directory.sync()); err != nil {
-			return err
-		}
+	isInherited := opened.archiveManifest.inheritedPageCount == unknownPageCount
+	if l.inheritedPageCount = unknownPageCount; isInherited {
+		l.inheritedPageCount = l.getFirstLocalPage()
 	}
 	for _, name := range names {
 		switch number, suffix := parseFileName(name); {
-		case suffix == "" || name == markerName || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
+		case suffix == "" || suffix == dropMarkerSuffix && isInherited || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < opened.getSegmentCount():
 		case suffix == receiptSuffix && number < opened.getSealedCount():
 		default:

@@ -5,12 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync/atomic"
 )
 
-// Earlier releases did not record which segments they had deleted on purpose, so a lost oldest segment counts as dropped. Unless the
-// archive is redundant, it must not be the only copy. The logs then fetch their dropped segments, newest first.
+// Unless the archive is redundant, it must not be the only copy of a segment. The logs then fetch their dropped segments, newest first.
 
 // minFreeBytesAfterFetch is twice the reserve below which a node accepts no entries.
 const minFreeBytesAfterFetch = 256 << 20
@@ -60,12 +58,6 @@ func (l *Log) restoreSegment(number uint64, content *bytes.Buffer) error {
 		return err
 	}
 	if err := errors.Join(d.fs.Rename(d.getPath(partialName), d.getPath(makeSegmentName(number))), d.sync()); err != nil {
-		return err
-	}
-	if err := errors.Join(d.writeDropMarker(number), d.sync()); err != nil {
-		return err
-	}
-	if err := d.fs.Remove(d.getPath(makeDropMarkerName(number + 1))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	l.archiveProgress.droppedCount.Store(number)

@@ -2,31 +2,27 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-// loseOldestSegment archives a log, stops it, and deletes its segment 0. Earlier releases did not record which segments they had deleted
-// on purpose, so it deletes that record too.
-func (f *fixture) loseOldestSegment() {
-	t := f.t
+// archiveAsEarlierRelease fills and archives a log, and stops it with a state that has no archive manifest.
+func (f *fixture) archiveAsEarlierRelease() {
 	f.appendRecords(3000)
 	f.saveCheckpoint()
-	requireNoError(t, f.drainArchive())
-	names, err := f.log.directory.listNames()
-	requireNoError(t, err)
-	for _, name := range names {
-		if _, suffix := parseFileName(name); suffix == dropMarkerSuffix || name == makeSegmentName(0) {
-			requireNoError(t, f.options.FS.Remove("history/"+name))
-		}
-	}
+	requireNoError(f.t, f.drainArchive())
 	f.node.Kill()
+	f.downgradeState()
 	f.options.Archive = &Archive{Store: f.options.Archive.Store}
+}
+
+// loseOldestSegment is archiveAsEarlierRelease, and then deletes segment 0.
+func (f *fixture) loseOldestSegment() {
+	f.archiveAsEarlierRelease()
+	requireNoError(f.t, f.node.Disk().Files().Remove("history/"+makeSegmentName(0)))
 }
 
 func TestOldestSegmentThatWasLostBeforeTheUpgradeIsFetchedFromTheArchive(t *testing.T) {
@@ -41,6 +37,8 @@ func TestOldestSegmentThatWasLostBeforeTheUpgradeIsFetchedFromTheArchive(t *test
 	f.options.Archive = nil
 	f.start()
 	f.assertLog(f.log, f.records, 10)
+	replicateProposals(f)
+	f.saveCheckpoint()
 	requireNoError(t, f.options.FS.Remove("history/"+makeSegmentName(0)))
 	if err := VerifyFiles(f.options.FS, f.state, "history"); !errors.Is(err, platform.ErrCorrupt) {
 		t.Fatalf("VerifyFiles returned %v without segment 0, expected ErrCorrupt", err)
@@ -145,43 +143,5 @@ func TestOpenThatNeedsATruncatedObjectReportsDamage(t *testing.T) {
 	}}
 	if _, err := Open(f.options, f.state); !errors.Is(err, platform.ErrCorrupt) {
 		t.Errorf("Open returned %v, expected ErrCorrupt", err)
-	}
-}
-
-// A segment that was lost under an earlier release counts as dropped until it is fetched. Snapshots and backups are such exports.
-func TestKnownIssueOldestSegmentThatWasLostBeforeTheUpgradeCountsAsArchived(t *testing.T) {
-	for name, prepareExport := range map[string]func(*fixture, *memoryStore){
-		"before the fetch": func(*fixture, *memoryStore) {},
-		"without space for the fetch": func(f *fixture, _ *memoryStore) {
-			f.node.Disk().LimitSpace("history", minFreeBytesAfterFetch)
-			requireNoError(f.t, f.drainArchive())
-		},
-		"with a damaged object": func(f *fixture, store *memoryStore) {
-			store.flipBitInEachObject()
-			if err := f.drainArchive(); err == nil {
-				f.t.Fatal("the fetch of a damaged object succeeded, expected an error")
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			store := &memoryStore{objects: map[string][]byte{}}
-			f := newArchivedFixture(t, store)
-			f.loseOldestSegment()
-			f.start()
-			prepareExport(f, store)
-			err := f.log.Export(f.state, "export")
-			if err == nil {
-				err = VerifyFiles(f.options.FS, f.state, "export")
-			}
-			var violation error
-			if !errors.Is(err, platform.ErrCorrupt) {
-				requireNoError(t, err)
-				names, err := f.options.FS.List("export")
-				if requireNoError(t, err); !slices.Contains(names, makeSegmentName(0)) {
-					violation = fmt.Errorf("the export passes its verification without %s", makeSegmentName(0))
-				}
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// stateFormatVersion is the first version of a state that has heldPage.
-const stateFormatVersion = 2
+// The first format versions of a state that have heldPage and archiveManifest.
+const (
+	heldPageStateVersion = 2
+	stateFormatVersion   = 3
+)
 
 // state describes a durable prefix of a log. It takes the place of a manifest file: the owner stores it
 // in its checkpoint, so the history and the rows always recover to the same log index.
@@ -25,7 +28,8 @@ type state struct {
 	runNumbers  []uint64
 	// heldPage is the last complete page if that ends inside a disk block, and otherwise empty. The write of the next
 	// page rewrites the whole block, which a power loss may then garble, so the state must not need it.
-	heldPage []byte
+	heldPage        []byte
+	archiveManifest ArchiveManifest
 }
 
 func (s *state) encode() []byte {
@@ -35,7 +39,7 @@ func (s *state) encode() []byte {
 	for _, number := range s.runNumbers {
 		buffer = codec.AppendUint(buffer, number)
 	}
-	buffer = codec.AppendBytes(buffer, s.heldPage)
+	buffer = s.archiveManifest.Append(codec.AppendBytes(buffer, s.heldPage))
 	sealBlockWithVersion(buffer, 0, stateFormatVersion)
 	return buffer
 }
@@ -49,8 +53,11 @@ func decodeState(encoded []byte) (state, error) {
 	for range reader.Count() {
 		decoded.runNumbers = append(decoded.runNumbers, reader.Uint())
 	}
-	if encoded[sealBytes-1] >= stateFormatVersion {
+	if encoded[sealBytes-1] >= heldPageStateVersion {
 		decoded.heldPage = reader.Bytes()
+	}
+	if decoded.archiveManifest.inheritedPageCount = unknownPageCount; encoded[sealBytes-1] >= stateFormatVersion {
+		decoded.archiveManifest = ReadArchiveManifest(&reader)
 	}
 	if reader.Err() != nil || decoded.pagesPerSegment == 0 || len(decoded.heldPage) > 0 && (len(decoded.heldPage) != pageBytes || !decoded.endsInsideBlock()) {
 		return state{}, fmt.Errorf("malformed state: %w", platform.ErrCorrupt)

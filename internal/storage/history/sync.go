@@ -24,6 +24,7 @@ func (l *Log) Sync(done func(state []byte, err error)) {
 		pageCount:       l.tail.pageNumber,
 		openPage:        l.tail.encodeOpenPage(),
 		maxLateness:     l.maxLateness,
+		archiveManifest: l.getArchiveManifest(),
 	}
 	if synced.endsInsideBlock() {
 		synced.heldPage = l.tail.copyLastCompletePage()
@@ -93,6 +94,8 @@ func (l *Log) Confirm(encodedState []byte) {
 // noteConfirmedState lets the archive take the segments of confirmed. The caller holds l.mutex.
 func (l *Log) noteConfirmedState(confirmed state) {
 	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
+	redundantPageCount := &l.archiveProgress.redundantPageCount
+	redundantPageCount.Store(max(redundantPageCount.Load(), confirmed.archiveManifest.redundantPageCount))
 	if len(confirmed.runNumbers) == 0 {
 		return
 	}
@@ -143,6 +146,9 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 	}
 	l.archiveProgress.mutex.Lock()
 	defer l.archiveProgress.mutex.Unlock()
+	if err := l.checkDroppedSegments(); err != nil {
+		return err
+	}
 	for _, file := range exported.listFiles(l.archiveProgress.getCounts()) {
 		if file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment && !linksOpenSegment {
 			err = l.copySegment(file, output)
@@ -153,7 +159,7 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 			return err
 		}
 	}
-	return output.writeDropMarker(l.archiveProgress.droppedCount.Load())
+	return nil
 }
 
 func (l *Log) copySegment(segment storedFile, output directory) error {

@@ -21,6 +21,7 @@ func TestStateOfVersion1IsReplacedBeforeItsLastBlockIsWritten(t *testing.T) {
 	// Version 1 ends before the length of heldPage.
 	old.heldPage = nil
 	f.state = old.encode()
+	f.downgradeState()
 	f.state = f.state[:len(f.state)-1]
 	sealBlock(f.state, 0)
 
