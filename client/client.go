@@ -51,8 +51,6 @@ type Client struct {
 	sendQueue  []uint64
 	retries    retry.Scheduler
 	sessionIDs sessionIDSet
-	// sessionlessIDs has the same keys of the actions that have an ID of the caller and no session.
-	sessionlessIDs sessionIDSet
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer

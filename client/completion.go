@@ -170,8 +170,6 @@ func (c *Client) completeCall(ended *call, code meridianv1.Code, failure *meridi
 	}
 	if ended.hasSession && class != classSuccess && (class != classRejected || code == meridianv1.Code_CODE_REQUEST_CLOSED) {
 		c.sessionIDs.addKey(ended.getRequestKey())
-	} else if !ended.hasSession && ended.hasCallerID && (done.result.Outcome == OutcomeUnknown || code == meridianv1.Code_CODE_REQUEST_CLOSED) {
-		c.sessionlessIDs.addKey(ended.getRequestKey())
 	}
 	c.undeliveredResults.Add(1)
 	c.retries.EndAttempt(&ended.backlog)

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -44,7 +43,7 @@ func newNodeCommand() *cobra.Command {
 			if config.Scrub.BytesPerSecond = int64(scrubBytes); config.Scrub.Interval <= 0 {
 				return fmt.Errorf("--scrub-interval %v: expected a positive duration", config.Scrub.Interval)
 			}
-			if config.Logger, err = newLogger(logLevel, logFormat); err != nil {
+			if config.Logger, err = startLogger(command, logLevel, logFormat); err != nil {
 				return err
 			}
 			config.ReadJoinToken = func() (string, error) { return readJoinToken(cmp.Or(joinToken, os.Getenv("MERIDIAN_JOIN_TOKEN"))) }
@@ -84,19 +83,4 @@ func readJoinToken(value string) (string, error) {
 		return "", fmt.Errorf("--join-token is neither a token nor a file: %w", err)
 	}
 	return strings.TrimPrefix(string(content), "\ufeff"), nil
-}
-
-func newLogger(levelName, format string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, fmt.Errorf("--log-level %q: expected debug, info, warn or error", levelName)
-	}
-	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(format) {
-	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
-	default:
-		return nil, fmt.Errorf("--log-format %q: expected text or json", format)
-	}
 }
