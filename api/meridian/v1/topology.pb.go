@@ -264,8 +264,10 @@ type NodeUsage struct {
 	ArchiveError string `protobuf:"bytes,32,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	// The processes that the node has refused in the last 10 minutes, because another process has their node ID.
 	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The nodes that this one reaches only through a third, because the link is cut, slow or lossy.
+	DetouredPeers []uint32 `protobuf:"varint,50,rep,packed,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -483,6 +485,13 @@ func (x *NodeUsage) GetArchiveError() string {
 func (x *NodeUsage) GetDuplicateProcesses() []*DuplicateProcess {
 	if x != nil {
 		return x.DuplicateProcesses
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetDetouredPeers() []uint32 {
+	if x != nil {
+		return x.DetouredPeers
 	}
 	return nil
 }
@@ -2131,7 +2140,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xff\b\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xa6\t\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2163,7 +2172,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13time_uncertainty_ns\x18\" \x01(\x03R\x11timeUncertaintyNs\x121\n" +
 	"\x15pending_clock_step_ns\x18# \x01(\x03R\x12pendingClockStepNs\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
-	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
+	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
+	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf9\x03\n" +

@@ -57,6 +57,8 @@ type Network struct {
 	mutex     sync.Mutex
 	queue     platform.Queue
 	isTicking bool
+	// watchedPeers belongs to queue. It is nil until the first call of WatchLinks.
+	watchedPeers []*peer
 }
 
 // Fence does for a frame on a detour what the handshake of a connection does for its frames. See package lineage.
@@ -170,15 +172,18 @@ func (n *Network) IsUnreachable(node platform.NodeID) bool {
 // HasUnreachablePeer reports whether IsUnreachable is true for a node in use.
 func (n *Network) HasUnreachablePeer() bool { return n.hasUnreachablePeer.Load() }
 
-// CountDetours returns the number of nodes that this one reaches through a relay.
-func (n *Network) CountDetours() (count int) {
+// ListDetours returns the nodes that this one reaches through a relay.
+func (n *Network) ListDetours() (nodes []platform.NodeID) {
 	for _, p := range n.peers.Load().ordered {
 		if p.getRelay() != 0 {
-			count++
+			nodes = append(nodes, p.id)
 		}
 	}
-	return count
+	return nodes
 }
+
+// CountDetours returns the length of ListDetours.
+func (n *Network) CountDetours() int { return len(n.ListDetours()) }
 
 func (n *Network) getTime() time.Duration { return n.runtime.MonotonicTime() + n.timeOffset }
 

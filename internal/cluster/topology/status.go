@@ -18,6 +18,8 @@ const (
 	pollTimeoutPerNode = 3 * time.Millisecond
 )
 
+const maxListedLinkCount = 8
+
 // CollectStatus polls every node and calls done, on the Agent's queue, with the cluster's status. It does
 // not use the topology group, because an operator needs the status most when that has no majority.
 func (a *Agent) CollectStatus(done func(*meridianv1.ClusterStatus)) {
@@ -53,6 +55,7 @@ type statusBuilder struct {
 	reports map[uint32]*meridianv1.NodeReport
 	leaders map[uint32]*meridianv1.ReplicaReport
 	status  *meridianv1.ClusterStatus
+	model   failureModel
 }
 
 func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridianv1.ClusterStatus {
@@ -69,7 +72,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		next.applySplit(parent)
 		state, status.Settled = next.State, false
 	}
-	b := statusBuilder{state, reports, findLeaders(state, getReport), status}
+	b := statusBuilder{state, reports, findLeaders(state, getReport), status, newFailureModel(state, reports)}
 	for _, record := range state.Shards() {
 		shard := b.buildGroupStatus(record)
 		status.Shards = append(status.Shards, shard)
@@ -144,27 +147,26 @@ func (b *statusBuilder) isReplicaSettled(group uint32, replica *meridianv1.Repli
 // countToleratedFailures returns how many racks can fail before one voter set loses its majority, or the negative of the
 // number of voters that it lacks. The set is that of view without the members that isExcluded accepts.
 func (b *statusBuilder) countToleratedFailures(replicas []*meridianv1.ReplicaStatus, view *meridianv1.ReplicaReport, isExcluded func(*meridianv1.MemberReport) bool) int32 {
-	var voterCount, healthyCount, rackCount int32
-	healthyCounts := map[string]int32{}
+	var healthyVoters []uint32
+	voterCount := 0
 	for index, replica := range replicas {
 		if !replica.Voter || view != nil && isExcluded(view.Members[index]) {
 			continue
 		}
 		if voterCount++; replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
-			healthyCount++
-			healthyCounts[b.state.FindNode(replica.Node).GetLocation().GetRack()]++
+			healthyVoters = append(healthyVoters, replica.Node)
 		}
 	}
-	surplusCount := healthyCount - (voterCount/2 + 1)
-	if surplusCount < 0 {
-		return surplusCount
+	quorumSize := voterCount/2 + 1
+	if len(healthyVoters) < quorumSize {
+		return int32(len(healthyVoters) - quorumSize)
 	}
-	for _, count := range slices.Backward(slices.Sorted(maps.Values(healthyCounts))) {
-		if surplusCount -= count; surplusCount >= 0 {
-			rackCount++
-		}
+	count := b.model.countToleratedFailures(healthyVoters, quorumSize, nil)
+	// An operator who waits for a settled cluster is about to stop a node.
+	if len(b.model.relayRacks) > 0 && count < (failureModel{state: b.state}).countToleratedFailures(healthyVoters, quorumSize, nil) {
+		b.status.Settled = false
 	}
-	return rackCount
+	return count
 }
 
 // findLatestView returns the report of the replica with the most recent configuration, or nil.
@@ -236,6 +238,10 @@ func (b *statusBuilder) addWarnings() {
 				b.addWarning("node %d cannot be emptied: %v", node.Id, err)
 			}
 		}
+	}
+	if links := b.model.listCutLinks(); len(links) > 0 {
+		b.addWarning("%d pair(s) of nodes communicate only through a third node, such as %v: repair the link, or correct --peer-advertise",
+			len(links), links[:min(len(links), maxListedLinkCount)])
 	}
 	if settings := b.state.Settings; len(b.state.Groups[0].Placement) == 0 {
 		b.addWarning("the shards start when %d nodes in at least %d racks are up; now %d nodes are up, in %d racks",

@@ -197,6 +197,9 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 		c.detours.SetMembers(listMemberIDs(state))
 		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.ChooseMaxDirectCount(len(members)))))
 	}
+	if len(changes.Groups) > 0 {
+		c.detours.WatchLinks(state.ListGroupPeers(c.options.NodeID))
+	}
 	for _, group := range changes.Groups {
 		if replica.GroupID(group.Id) != replica.TopologyGroupID {
 			c.router.SetPlacement(command.ShardID(group.Id), topology.ListHosts(group))

@@ -26,6 +26,9 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 				usage.Sealed, usage.SealedShards = true, append(usage.SealedShards, uint32(shardID))
 			}
 		}
+		for _, peer := range served.core.detours.ListDetours() {
+			usage.DetouredPeers = append(usage.DetouredPeers, uint32(peer))
+		}
 		clientStats := served.gateway.Stats()
 		usage.PacketsTotal = stats.WriteCount + uint64(clientStats.RequestBatchCount+clientStats.ResponseBatchCount)
 		for _, count := range clientStats.LatencyCounts {
