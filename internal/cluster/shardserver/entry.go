@@ -142,6 +142,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		return
 	}
 	s.shard.EndEntry()
+	s.collectNotifications()
 	if s.digester != nil {
 		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -19,6 +20,8 @@ type queryState struct {
 	// awaitingCheckpoint holds the queries for the next checkpoint that begins.
 	awaitingCheckpoint []routing.Call
 	imports            query.ImportCache
+	// publisher holds the polls, and on every replica the recent notifications.
+	publisher *notification.Publisher
 }
 
 // timedQuery waits until its barrier is met for timestamp, or for the credential revokedID.
@@ -54,6 +57,8 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 	case command.BarrierRevoked:
 		s.logRevocation(c.Number)
 		s.queries.timed = append(s.queries.timed, timedQuery{call: call, barrier: c.Barrier, revokedID: c.Number})
+	case command.BarrierNotifications:
+		s.addPoll(call, c)
 	case command.BarrierKeptView:
 		s.serveKeptView(call, c)
 	case command.BarrierArchiveManifest:
@@ -78,8 +83,9 @@ func (s *Server) advanceClockForQueries() {
 	s.queries.advanceTo = 0
 }
 
-// runReadyQueries starts the timed queries whose barrier is met.
+// runReadyQueries starts the timed queries whose barrier is met, and answers the polls that are ready.
 func (s *Server) runReadyQueries() {
+	s.queries.publisher.AnswerPolls(s.replyToPoll)
 	s.queries.timed = slices.DeleteFunc(s.queries.timed, func(waiting timedQuery) bool {
 		isReady := s.isBarrierMet(waiting)
 		if isReady {
@@ -192,6 +198,7 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 }
 
 func (s *Server) failQueries(now time.Duration, status routing.Status) {
+	s.queries.publisher.FailPolls(now, status, s.replyToPoll)
 	s.queries.awaitingCheckpoint = s.failExpiredCalls(s.queries.awaitingCheckpoint, now, status)
 	if active := s.checkpoints.active; active != nil {
 		active.queries = s.failExpiredCalls(active.queries, now, status)

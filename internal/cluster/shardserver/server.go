@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
@@ -47,6 +48,8 @@ type Options struct {
 	Cluster routing.Cluster
 	// Limits is for the simulator.
 	Limits shard.Limits
+	// NotificationBytes replaces notification.DefaultRetentionBytes, for the simulator.
+	NotificationBytes int
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
@@ -186,6 +189,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
 	s.version.entryVersion.Store(uint32(s.checkpoints.durable.entryVersion))
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
+	s.queries.publisher.SetSource(s.shard)
 	s.publishRevocations()
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
@@ -224,7 +228,8 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 		s.options.Logger.Error("part of the history is only in an archive, and this node has no --archive; queries and repeated requests that need it fail", "shard", s.id)
 	}
 	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}
-	config.Limits = s.options.Limits
+	s.queries.publisher = notification.NewPublisher(s.options.Runtime, s.options.NotificationBytes)
+	config.Limits, config.Notify = s.options.Limits, s.queries.publisher.AddNotification
 	if s.options.OnApplied != nil {
 		s.digester = &digester{History: s.history}
 		config.History = s.digester
