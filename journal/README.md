@@ -17,6 +17,10 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Identifiers and feed positions after a restore](restore-lineage.md)
 - [Derived request IDs: closures, tickets and imports](request-ids.md)
 - [Which settlement names an order](settled-orders.md)
+- [A resolution names the origin of its action](resolution-origin.md)
+- [Tolerated failures with cut links](tolerance-with-cut-links.md)
+- [A log that never blocks](log-queue.md)
+- [Tagged sections in a shard's checkpoint](state-sections.md)
 
 ## The network path
 
@@ -119,6 +123,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged segment replaced the only good copy in the archive](archive-object-overwritten.md)
 - [A search by time read the archive page by page](archive-search.md)
 - [Reads of several shards never succeeded over slow links](attempts-over-slow-links.md)
+- [An address that led to another cluster ended a session](stale-address-ends-session.md)
+- [Edited terms delivered a job early](edited-contract-terms.md)
+- [A cached test result hid a broken server](cached-process-tests.md)
 - [Audits waited for the whole backlog of another credential](audit-queue-without-shares.md)
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
