@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
 		}},
 		{"Support:", append(newSupportCommands(),
-			newRevokeLeaseCommand(), newInspectCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},
+			newRevokeLeaseCommand(), newInspectCommand(), newNotificationsCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},
 		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -14,6 +14,8 @@ type Spec struct {
 	// InstanceCredentials and ServiceCredentials also hold the nodes' addresses.
 	InstanceCredentials, ServiceCredentials *client.Credentials
 	Protocol                                client.Protocol
+	// Subscribes makes every instance subscribe to its notifications.
+	Subscribes bool
 	// Locations holds the indexes in World.Locations of the instances that the process runs.
 	Locations      []int
 	ServiceClients []ServiceClient

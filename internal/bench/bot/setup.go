@@ -171,16 +171,27 @@ func (h *host) connect(ctx context.Context) (err error) {
 		return err
 	}
 	// The instance ignores a revocation and keeps sending, as one that has not noticed it would.
-	h.sdkSession, err = h.client.OpenSession(ctx, client.SessionOptions{Location: h.location.account, OnRevoked: func(error) {
+	options := client.SessionOptions{Location: h.location.account, OnRevoked: func(error) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.status.LostSessionCount++
-	}})
-	if err != nil {
+	}}
+	if h.spec.Subscribes {
+		options.OnNotification = func(n *meridianv1.Notification) { h.logNotification(workload.Notification, n.Timestamp) }
+		options.OnGap = func(client.Gap) { h.logNotification(workload.NotificationGap, h.readClock()) }
+	}
+	if h.sdkSession, err = h.client.OpenSession(ctx, options); err != nil {
 		return fmt.Errorf("open a session for location %d: %w", h.location.account, err)
 	}
 	h.session = h.sdkSession.ID()
 	return nil
+}
+
+// logNotification only measures. The model of a bot needs no notification, so the load is the same with and without them.
+func (h *host) logNotification(kind workload.Kind, timestamp int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.writeSample(&Sample{Kind: kind, IntendedTime: timestamp, Latency: time.Duration(h.readClock() - timestamp), Location: h.locationIndex})
 }
 
 func (h *host) closeSession(ctx context.Context) error {

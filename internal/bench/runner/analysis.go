@@ -95,7 +95,13 @@ func (a *analyzer) isBackground(sample *bot.Sample, shards [2]uint16) bool {
 
 func (a *analyzer) addSample(s *summary, sample *bot.Sample) {
 	intended := time.Duration(sample.IntendedTime - a.startTime)
-	if intended < 0 || intended >= a.workload.Duration || (!sample.Kind.IsAction() && !sample.Kind.IsRead()) {
+	if intended < 0 || intended >= a.workload.Duration {
+		return
+	}
+	if sample.Kind == workload.Notification || sample.Kind == workload.NotificationGap {
+		s.findTally(int(intended/a.workload.Window), sample.Kind).add(sample, true)
+	}
+	if !sample.Kind.IsAction() && !sample.Kind.IsRead() {
 		return
 	}
 	end := intended + sample.Latency

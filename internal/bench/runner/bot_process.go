@@ -52,7 +52,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 		process.recordPath = ""
 	}
 	spec := bot.Spec{
-		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol,
+		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol, Subscribes: r.WithNotifications,
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,
 		Locations: load.locations, ServiceClients: load.serviceClients,
 		RecordPath: process.recordPath, SamplePath: process.samplePath, Replacement: replacement,

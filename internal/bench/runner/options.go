@@ -41,6 +41,8 @@ type Options struct {
 	WithOperations bool
 	// WithContinuousBackup adds a continuous backup to the load. WithOperations implies it.
 	WithContinuousBackup bool
+	// WithNotifications makes every instance subscribe.
+	WithNotifications bool
 
 	// LedgerCPUs and BotCPUs restrict the processes. By default the bots get a quarter of the machine.
 	LedgerCPUs, BotCPUs []int

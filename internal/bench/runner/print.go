@@ -66,6 +66,10 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	if r.SettlementP99Ms != nil {
 		printRow("Settlement", "p99 %s", formatMilliseconds(*r.SettlementP99Ms))
 	}
+	if n := r.NotificationReport; n != nil {
+		printRow("Notifications", "%d, after p50 %s, p99 %s, worst window p99 %s; %d gaps", n.NotificationCount, formatMilliseconds(n.NotificationP50Ms),
+			formatMilliseconds(n.NotificationP99Ms), formatMilliseconds(n.NotificationWorstWindowP99Ms), n.NotificationGapCount)
+	}
 	if r.BackgroundP99Ms != nil {
 		printRow("Background", "p99 %s, %.2f%% committed", formatMilliseconds(*r.BackgroundP99Ms), 100**r.BackgroundCommittedFraction)
 	}

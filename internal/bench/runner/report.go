@@ -70,6 +70,9 @@ type Report struct {
 	// ContinuousBackup is nil without Options.WithContinuousBackup.
 	ContinuousBackup *ContinuousBackupReport `json:"continuous_backup,omitempty"`
 
+	// NotificationReport is nil without Options.WithNotifications.
+	*NotificationReport
+
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`
 	Faults   []FaultReport         `json:"faults,omitempty"`
@@ -173,6 +176,9 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
 		float64(actions.RejectedCount) < w.RejectionLimit*float64(actions.Latency.Count)
 	report.addHotBook(w, total)
+	if r.WithNotifications {
+		report.NotificationReport = buildNotificationReport(total)
+	}
 	if len(w.HotKeys)+len(w.Faults) > 0 {
 		report.addBackground(total.BackgroundSeconds)
 	}
@@ -198,7 +204,7 @@ func (r *Report) addCallTypes(total *summary) {
 	for kind := range workload.KindCount {
 		isKind := func(other workload.Kind) bool { return other == kind }
 		calls := sumKinds(total.Windows, isKind)
-		if calls.Latency.Count == 0 {
+		if calls.Latency.Count == 0 || !kind.IsAction() && !kind.IsRead() {
 			continue
 		}
 		row := CallReport{

@@ -48,6 +48,9 @@ const (
 	// ReclaimCheckout and ReclaimInventory bring back a player whose instance failed.
 	ReclaimCheckout
 	ReclaimInventory
+	// Notification and NotificationGap are not calls. The latency of a Notification runs from its commit timestamp.
+	Notification
+	NotificationGap
 
 	// KindCount is above every Kind.
 	KindCount
@@ -65,6 +68,7 @@ var kindNames = [KindCount]string{
 	ReadNextPage: "next_page", ReadDrainBalance: "drain_balance",
 	SetupCheckout: "setup_checkout", SetupCall: "setup_call",
 	ReclaimCheckout: "reclaim_checkout", ReclaimInventory: "reclaim_inventory",
+	Notification: "notification", NotificationGap: "notification_gap",
 }
 
 // The names that a mix and a read mix may use.
