@@ -297,9 +297,14 @@ func (n *Node) callGRPC(ctx context.Context, call func(context.Context, *grpc.Cl
 	return call(ctx, connection)
 }
 
+// waitUntilJoined returns once the node has an identity, or the first node lists it among those that wait for the formation.
 func (n *Node) waitUntilJoined(ctx context.Context) error {
 	for {
 		if _, err := os.Stat(filepath.Join(n.DataDirectory, clusterdir.IdentityFileName)); err == nil {
+			return nil
+		}
+		if status, err := n.cluster.Nodes()[0].GetStatus(ctx); err == nil && status.FormationId == "" &&
+			slices.ContainsFunc(status.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Location.GetClientAddress() == n.ClientAddress }) {
 			return nil
 		}
 		if err := n.cluster.CheckProcesses(); err != nil {

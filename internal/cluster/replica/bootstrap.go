@@ -125,12 +125,9 @@ func (g *group) adoptInitialCheckpoint(initial descriptor, done func(error)) {
 	}
 }
 
-// mayRecoverAlone reports whether a suspect replica that has no voter to ask may trust its disk. The disk may be from
-// before the group grew, and the replica would then start a second history.
-func (g *group) mayRecoverAlone() bool {
-	mayRecover := g.host.options.MayRecoverAlone
-	return mayRecover == nil || mayRecover(g.id, g.lastEntry.index)
-}
+// mayRecoverAlone reports whether a suspect replica that has no voter to ask may trust its disk. Earlier releases created the topology
+// group with one voter. Its disk may be from before the group grew, and the replica would then start a second history.
+func (g *group) mayRecoverAlone() bool { return g.id != TopologyGroupID }
 
 // hasUnreplicatedChild reports whether this node holds the initial state of a child of the group, and does not
 // know that a quorum of the child holds it too.

@@ -44,9 +44,6 @@ type HostOptions struct {
 	// IsWaitingForSpace, if set, reports whether a machine's write waits for disk space. The disk then counts as
 	// full whatever free space it reports, as under a quota. It must not block.
 	IsWaitingForSpace func() bool
-	// MayRecoverAlone, if set, reports whether a suspect replica that is the only voter that it knows, and whose log ends
-	// at lastIndex, may assume that group has no other. It is asked repeatedly, and must not block.
-	MayRecoverAlone func(group GroupID, lastIndex uint64) bool
 	// LogMirror is nil outside a simulation.
 	LogMirror *LogMirror
 	// Logger may be nil.

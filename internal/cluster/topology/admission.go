@@ -82,12 +82,6 @@ func (p *planner) addNode(request *meridianv1.NodeRecord, baseVersion uint64) (u
 			return 0, retryableError{err}
 		}
 		p.storeNodeState(predecessor, meridianv1.NodeState_NODE_STATE_REMOVING)
-		for _, node := range p.Nodes {
-			if node.Id != predecessor && p.isRemovedByRackCorrection(node, request.Location) {
-				p.storeNodeState(node.Id, meridianv1.NodeState_NODE_STATE_REMOVED)
-				p.logger.Info("node removed", "removed_node", node.Id)
-			}
-		}
 	}
 	id := p.Nodes[len(p.Nodes)-1].Id + 1
 	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey, RequestVersion: p.Version})
@@ -111,10 +105,6 @@ func (p *planner) checkLocation(location *meridianv1.NodeLocation) (predecessor 
 				return 0, retryableError{fmt.Errorf("peer address %s belongs to node %d, which is not known to be down", location.PeerAddress, node.Id)}
 			}
 			predecessor = node.Id
-		case p.isRemovedByRackCorrection(node, location):
-			if !p.observer.isDown(node.Id) {
-				return 0, retryableError{fmt.Errorf("machine %q has node %d in rack %q, which is not known to be down", location.Machine, node.Id, node.Location.Rack)}
-			}
 		case node.Location.Machine == location.Machine && node.Location.Rack != location.Rack:
 			err := fmt.Errorf("rack %q: node %d has declared that machine %q is in rack %q", location.Rack, node.Id, location.Machine, node.Location.Rack)
 			if node.State == meridianv1.NodeState_NODE_STATE_REMOVING {

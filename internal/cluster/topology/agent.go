@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -22,13 +23,9 @@ type Agent struct {
 	queue       platform.Queue
 	incarnation uint64
 
-	state              atomic.Pointer[meridianv1.Topology]
-	queuedFrameCount   atomic.Int64
-	hasReachedLeader   atomic.Bool
-	isFormationAllowed atomic.Bool
-	hasAdmittedNode    atomic.Bool
-	// isLeaderNeeded is set by a request for the leader, whose sender has searched for the cluster, and by recordAnsweringRack.
-	isLeaderNeeded atomic.Bool
+	state            atomic.Pointer[meridianv1.Topology]
+	queuedFrameCount atomic.Int64
+	hasReachedLeader atomic.Bool
 
 	// The remaining fields belong to queue.
 	host Host
@@ -41,8 +38,6 @@ type Agent struct {
 	cache      cacheWriter
 	freshness  freshnessTracker
 	requests   []*pendingRequest
-	// answeringRacks belongs to recordAnsweringRack.
-	answeringRacks []string
 	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
 	progress, previousProgress map[replica.GroupID]leaderProgress
 
@@ -62,7 +57,7 @@ type Agent struct {
 // NewAgent reads the cached State. The Agent does nothing until Start.
 func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
-	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: options.Runtime.Random() | 1}
+	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: cmp.Or(options.Incarnation, options.Runtime.Random()|1)}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
@@ -73,7 +68,6 @@ func NewAgent(options Options) *Agent {
 		a.cache.savedVersion = 0
 		a.freshness.setValue(FreshnessLost)
 	}
-	a.isFormationAllowed.Store(!options.AwaitsFormation)
 	options.Network.Handle(platform.ServiceTopology, a.receiveFrame)
 	options.Network.HandleDisconnect(func(node platform.NodeID) { a.queue.Post(func() { a.handleDisconnect(node) }) })
 	return a
@@ -140,10 +134,10 @@ func (a *Agent) runTick() {
 // adoptState replaces the State with next if that is newer.
 func (a *Agent) adoptState(next State) {
 	previous := a.State()
-	if !next.isNewerThan(previous) {
+	if next.Version <= previous.Version {
 		return
 	}
-	changes := next.GetChanges(a.GetBaseVersion())
+	changes := next.GetChanges(previous.Version)
 	if !a.acceptRecords(changes) {
 		return
 	}
@@ -155,14 +149,8 @@ func (a *Agent) adoptState(next State) {
 	}
 }
 
-// adoptChanges merges another node's changes, if they start at or before GetBaseVersion.
-func (a *Agent) adoptChanges(changes *meridianv1.Topology) {
-	base := a.State()
-	if a.mayHaveDiverged() {
-		base = State{&meridianv1.Topology{}}
-	}
-	a.adoptState(base.merge(changes))
-}
+// adoptChanges merges another node's changes, if they start within the State.
+func (a *Agent) adoptChanges(changes *meridianv1.Topology) { a.adoptState(a.State().merge(changes)) }
 
 // handleCommit takes each State of this node's replica of the topology group.
 func (a *Agent) handleCommit(state State) {
@@ -229,10 +217,6 @@ func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.Top
 		a.queue.Post(func() { a.handleMessage(destination, message) })
 		return true
 	}
-	if (message.Report != nil || message.Request != nil) && a.mayHaveDiverged() {
-		// The reply must have every record. The message then does not show that its recipient has caught up.
-		message.Version, message.Authoritative, message.CacheLost = 0, false, true
-	}
 	return a.options.Network.Send(destination, platform.ServiceTopology, encodeMessage(message))
 }
 
@@ -268,8 +252,6 @@ func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.Topolo
 	a.adoptChanges(message.Update)
 	a.freshness.handleMessage(source, message)
 	switch {
-	case message.Report != nil && a.showsFormedCluster(message):
-		// A reply could pass on the changes of an early image.
 	case message.Report != nil:
 		if a.controller != nil {
 			a.controller.handleReport(uint32(source), message)

@@ -27,6 +27,9 @@ func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) (_ St
 	if found, expected := cached.Settings.GetClusterId(), initial.Settings.GetClusterId(); err == nil && found != expected {
 		err = fmt.Errorf("file %s belongs to cluster %q, expected %q", path, found, expected)
 	}
+	if found, expected := cached.Settings.GetFormationId(), initial.Settings.GetFormationId(); err == nil && found != expected {
+		err = fmt.Errorf("file %s belongs to formation %q, expected %q", path, found, expected)
+	}
 	if err == nil {
 		return initial.merge(cached), false
 	}

@@ -35,9 +35,9 @@ type testNode struct {
 	initial   State
 	positions *replica.MemoryPositionStore
 	agent     *Agent
-	// awaitsFormation is that of Options.
-	awaitsFormation bool
-	hasLossyLinks   bool
+	// incarnation is that of Options for the node's next process.
+	incarnation   uint64
+	hasLossyLinks bool
 	// traffic counts what the node has sent.
 	traffic traffic
 }
@@ -69,16 +69,47 @@ func newLocation(index, rackCount int) *meridianv1.NodeLocation {
 	return &meridianv1.NodeLocation{PeerAddress: name + ":2", ClientAddress: name + ":1", Machine: name, Rack: fmt.Sprint("rack", index%rackCount)}
 }
 
-// startTestCluster creates a cluster as `meridian init` does, with its nodes in replicaCount racks.
-func startTestCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
-	c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
-	settings := &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount)}
-	initial, err := NewInitialState(settings, []*meridianv1.NodeLocation{nil}, nil)
+func newTestSettings(nodeCount, shardCount, replicaCount int) *meridianv1.ClusterSettings {
+	return &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount)}
+}
+
+func newEmptyCluster(t testing.TB) *testCluster {
+	return &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
+}
+
+// newTestJoin returns the join of the process at newLocation(index, rackCount).
+func newTestJoin(index, rackCount int) *meridianv1.JoinRequest {
+	return &meridianv1.JoinRequest{Location: newLocation(index, rackCount), JoinKey: uint64(1000 + index), Incarnation: uint64(2001 + 2*index)}
+}
+
+func newTestFormation(t testing.TB, settings *meridianv1.ClusterSettings) *Formation {
+	unformed, err := NewUnformedState(settings, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.addNode(1, newLocation(0, replicaCount), initial)
-	for index := 1; index < nodeCount; index++ {
+	return NewFormation(unformed, "formation", newTestJoin(0, int(settings.ReplicaCount)))
+}
+
+// startFormingCluster returns a cluster that its first replicaCount nodes have just formed. None of them has run yet.
+func startFormingCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
+	c, formation := newEmptyCluster(t), newTestFormation(t, newTestSettings(nodeCount, shardCount, replicaCount))
+	for index := 1; index < replicaCount; index++ {
+		_, err := formation.AddJoin(newTestJoin(index, replicaCount))
+		c.check(err)
+	}
+	initial, _ := formation.BuildState()
+	for index := range replicaCount {
+		join := newTestJoin(index, replicaCount)
+		c.registerNode(uint32(index+1), join.Location, initial).incarnation = join.Incarnation
+		c.startNode(uint32(index + 1))
+	}
+	return c
+}
+
+// startTestCluster creates a cluster as `meridian init` does, with its nodes in replicaCount racks.
+func startTestCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
+	c := startFormingCluster(t, nodeCount, shardCount, replicaCount)
+	for index := replicaCount; index < nodeCount; index++ {
 		c.joinNode(newLocation(index, replicaCount))
 	}
 	c.waitUntilSettled(5 * time.Second)
@@ -86,13 +117,18 @@ func startTestCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *te
 }
 
 func (c *testCluster) addNode(id uint32, location *meridianv1.NodeLocation, initial State) {
+	c.registerNode(id, location, initial)
+	c.startNode(id)
+}
+
+func (c *testCluster) registerNode(id uint32, location *meridianv1.NodeLocation, initial State) *testNode {
 	c.nodes[id] = &testNode{Node: c.AddNode(platform.NodeID(id)), location: location, initial: initial, positions: &replica.MemoryPositionStore{}}
 	c.nodes[id].OnExit = func(err error) {
 		if err != nil {
 			c.t.Fatalf("node %d failed: %v", id, err)
 		}
 	}
-	c.startNode(id)
+	return c.nodes[id]
 }
 
 func (c *testCluster) startNode(id uint32) {
@@ -102,7 +138,7 @@ func (c *testCluster) startNode(id uint32) {
 	network := countingNetwork{process, &node.traffic}
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
-		AwaitsFormation: node.awaitsFormation, HasLossyLinks: func() bool { return node.hasLossyLinks },
+		Incarnation: node.incarnation, HasLossyLinks: func() bool { return node.hasLossyLinks },
 		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
 		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
@@ -111,7 +147,7 @@ func (c *testCluster) startNode(id uint32) {
 	stoppedAgent.queue.Close()
 	host, err := replica.OpenHost(replica.HostOptions{
 		NodeID: node.ID(), Runtime: process, Network: network, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
-		Tuning: replica.Tuning{SegmentBytes: 64 << 10}, MayRecoverAlone: agent.MayRecoverAlone,
+		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
 		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 			if id != replica.TopologyGroupID {
 				return stoppedAgent.OpenMachine(process.FS(), directory, group)
@@ -128,7 +164,7 @@ func (c *testCluster) startNode(id uint32) {
 		c.t.Fatal(err)
 	}
 	agent.Start(host)
-	node.agent = agent
+	node.agent, node.incarnation = agent, 0
 }
 
 // checkRacks fails the test if a group is placed twice in one rack, or a shard on too few nodes.
@@ -158,7 +194,7 @@ func (c *testCluster) sendRequest(destination uint32, request *meridianv1.Topolo
 }
 
 func newJoinRequest(location *meridianv1.NodeLocation, key uint64) *meridianv1.TopologyRequest {
-	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: location, JoinKey: key}}}
+	return NewJoinRequest(&meridianv1.JoinRequest{Location: location, JoinKey: key})
 }
 
 func (c *testCluster) joinNode(location *meridianv1.NodeLocation) uint32 {

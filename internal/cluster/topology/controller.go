@@ -60,9 +60,8 @@ func startController(agent *Agent, group replica.Group, leadership replica.Leade
 }
 
 // isAuthoritative is false once another node has supplied a version that this replica has not committed. Unless that is
-// the pending proposal, another leader has continued the topology, and the controller must change nothing. The exception
-// is lacksOnlyImageTokens.
-func (c *controller) isAuthoritative() bool { return !c.agent.State().isNewerThan(c.state) }
+// the pending proposal, another leader has continued the topology, and the controller must change nothing.
+func (c *controller) isAuthoritative() bool { return c.agent.State().Version <= c.state.Version }
 
 func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {
 	c.observer.recordReport(node, message.Report)
@@ -97,15 +96,15 @@ func (c *controller) announceToSilentNodes() {
 
 // proposeChanges answers the queued requests and, with shouldPlan, also acts on the reports.
 func (c *controller) proposeChanges(shouldPlan bool) {
-	if c.isProposing || !c.isAuthoritative() && !c.lacksOnlyImageTokens() {
+	if c.isProposing || !c.isAuthoritative() {
 		return
 	}
-	planner := &planner{draft: c.createDraft(), observer: c.observer, logger: c.logger, awaitsJoin: c.agent.awaitsJoin()}
+	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
 	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
 		queued := &c.proposed[index]
-		createdID, err := c.applyRequest(planner, queued.request)
+		createdID, err := planner.applyRequest(queued.request)
 		queued.response = &meridianv1.TopologyResponse{Id: queued.request.Id, CreatedId: createdID}
 		if err != nil {
 			queued.response.Error, queued.response.Retryable = err.Error(), errors.As(err, new(retryableError))

@@ -63,19 +63,19 @@ func TestEmptyDeadNodeCanBeRemovedWhileAnotherCannotBeDrained(t *testing.T) {
 
 func TestNodeWithAWrongRackCanBeReplaced(t *testing.T) {
 	for _, isRemovedFirst := range []bool{false, true} {
-		c := startUnformedCluster(t, 3)
-		c.joinNode(newLocation(1, 3))
-		corrected, wrong := newLocation(2, 3), newLocation(2, 3)
+		c := startFormingCluster(t, 5, 1, 3)
+		corrected, wrong := newLocation(3, 3), newLocation(3, 3)
 		wrong.Rack = c.nodes[2].location.Rack
 		c.joinNode(wrong)
 		c.RunFor(3 * time.Second)
-		c.nodes[3].Kill()
+		c.nodes[4].Kill()
 		if isRemovedFirst {
-			if err := c.setNodeState(3, meridianv1.NodeState_NODE_STATE_REMOVING); err != nil {
+			if err := c.setNodeState(4, meridianv1.NodeState_NODE_STATE_REMOVING); err != nil {
 				t.Fatal(err)
 			}
 		}
 		c.joinNode(corrected)
+		c.joinNode(newLocation(4, 3))
 		c.waitUntilSettled(20 * time.Second)
 	}
 }

@@ -1,173 +1,181 @@
 package topology
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
-// The first node is the topology group's only voter until enough others have joined. Its files from that time would
-// let it lead the group alone at any later time, give out node IDs again and create empty shards. So it does not create its
-// replica if it has had one, and a replica whose disk may be old stays suspect until the node has searched for the cluster.
-
-// firstReplicatedVersion is the version of the first change after the topology group has gained a second voter. A sole voter
-// counts from 1 and does not reach it.
-const firstReplicatedVersion = 1_000_000_000
-
-// maxRepeatedStateBytes bounds the records that the entry with firstReplicatedVersion repeats, since it must fit in a frame.
-const maxRepeatedStateBytes = 16 << 20
-
-// IsForming reports whether the topology group is not yet known to have more than one member.
-func (s State) IsForming() bool {
-	group := s.FindGroup(topologyGroupID)
-	return len(group.Members) == 1 || len(group.Members) == 0 && len(group.InitialVoters) == 1
+// Formation collects the first nodes of a new cluster, in memory. It does no I/O, and is not safe for concurrent use.
+//
+// The topology group is created with all its voters at once, from processes that are running in distinct racks. No disk therefore
+// ever holds a voter that is a quorum by itself. The first State names the incarnation of each of those processes. Any other
+// process of such a node, as from an image of its disk, creates a suspect replica, which needs the other voters.
+//
+// The directory of `meridian init` and enough new, empty nodes can form a cluster at any time, because they have exactly the inputs of
+// the real formation. Each formation has a random ID, by which nodes, clients and backups tell the results apart.
+type Formation struct {
+	settings    *meridianv1.ClusterSettings
+	credentials []*meridianv1.Credential
+	// candidates is in the order of the first joins, which is that of the node IDs. It starts with the first node.
+	candidates []*candidate
 }
 
-// isNewerThan compares versions, unless both are below firstReplicatedVersion. The join tokens of an early image can exceed the
-// version of a cluster of an earlier release, but not the index of its topology group's configuration, which never decreases.
-func (s State) isNewerThan(other State) bool {
-	index, otherIndex := s.FindGroup(topologyGroupID).GetConfigurationIndex(), other.FindGroup(topologyGroupID).GetConfigurationIndex()
-	if index != otherIndex && max(s.Version, other.Version) < firstReplicatedVersion {
-		return index > otherIndex
+// candidate is a process that asks to join a cluster that has not formed.
+type candidate struct {
+	request *meridianv1.JoinRequest
+	// callCount is the number of its calls that are open. Without one it is left out, but keeps its position.
+	callCount int
+}
+
+// NewUnformedState returns what `meridian init` stores: a State without a node.
+func NewUnformedState(settings *meridianv1.ClusterSettings, credentials []*meridianv1.Credential) (State, error) {
+	return NewInitialState(settings, nil, credentials)
+}
+
+// IsUnformed reports whether s is from NewUnformedState.
+func (s State) IsUnformed() bool { return len(s.Nodes) == 0 }
+
+// IsFromEarlierInit reports whether s is from the `meridian init` of the first three releases, which named the first node as the
+// topology group's only voter. That replica is never created.
+func (s State) IsFromEarlierInit() bool { return len(s.FindGroup(topologyGroupID).InitialVoters) == 1 }
+
+// GetFormationID returns the ID of the formation from which s descends, or "" if s is unformed.
+func (s State) GetFormationID() string {
+	if s.IsUnformed() {
+		return ""
 	}
-	return s.Version > other.Version
+	return cmp.Or(s.Settings.FormationId, s.Settings.ClusterId)
 }
 
-// mayHaveDiverged reports whether the State may contain changes of an early image. Another node's State then replaces it whole.
-// A sole voter places no shard.
-func (a *Agent) mayHaveDiverged() bool {
-	state := a.State()
-	return a.options.AwaitsFormation && state.Version < firstReplicatedVersion && len(state.Groups[0].Placement) == 0 &&
-		slices.Index(state.FindGroup(topologyGroupID).Placement, uint32(a.options.NodeID)) == 0
-}
-
-// showsFormedCluster reports whether the sender of message knows a cluster that has formed since this node's State, whatever their versions.
-func (a *Agent) showsFormedCluster(message *meridianv1.TopologyMessage) bool {
-	hasOtherLeader := message.Leader != 0 && message.Leader != uint32(a.options.NodeID)
-	return a.mayHaveDiverged() && (hasOtherLeader && a.State().IsForming() || message.Report != nil && hasShardReplica(message.Report))
-}
-
-// GetBaseVersion returns the version after which this node needs another node's changes.
-func (a *Agent) GetBaseVersion() uint64 {
-	if a.mayHaveDiverged() {
-		return 0
-	}
-	return a.State().Version
-}
-
-// lacksOnlyImageTokens reports whether the Agent's State is ahead of the committed one by nothing but new join tokens, before
-// firstReplicatedVersion. They may come from an early image, and the step to that version overtakes them.
-func (c *controller) lacksOnlyImageTokens() bool {
-	changes := c.agent.State().GetChanges(c.state.Version)
-	return c.agent.hasOtherVoter() && changes.Version < firstReplicatedVersion && changes.Version > c.state.Version && len(changes.Nodes)+len(changes.Groups) == 0 &&
-		!slices.ContainsFunc(changes.Credentials, func(record *meridianv1.CredentialRecord) bool { return !isNewJoinToken(record.Credential) })
-}
-
-func isNewJoinToken(credential *meridianv1.Credential) bool {
-	return credential.GetRole() == meridianv1.Role_ROLE_JOIN && !credential.GetRevoked()
-}
-
-// AllowFormation declares that no other node is known to have continued the cluster that this node's files describe.
-func (a *Agent) AllowFormation() { a.isFormationAllowed.Store(true) }
-
-// HasAdmittedNode reports whether this process, as the topology group's leader, has added a node.
-func (a *Agent) HasAdmittedNode() bool { return a.hasAdmittedNode.Load() }
-
-// DescribeAwaitedJoin returns the refusal of a node whose files may be an early image.
-func (a *Agent) DescribeAwaitedJoin() error {
-	return fmt.Errorf("node %d has only files from before the cluster was complete: it changes nothing until another node starts or joins", a.options.NodeID)
-}
-
-// awaitsJoin reports whether this leader may be an early image: it needs no other voter to commit, and has admitted no node.
-// The State cannot tell, because it lags behind the log, lists learners as members, and has the joins from before the image.
-func (a *Agent) awaitsJoin() bool {
-	return a.options.AwaitsFormation && !a.HasAdmittedNode() && !a.hasOtherVoter()
-}
-
-// hasOtherVoter reports whether this node's replica of the topology group knows a voter on another node.
-func (a *Agent) hasOtherVoter() bool {
-	return slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
-		return group.Group == replica.TopologyGroupID && slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
-			return !member.IsLearner && member.Replica.Node() != a.options.NodeID
-		})
-	})
-}
-
-// createDraft returns the draft of the next version. The one with firstReplicatedVersion contains every record, because an early
-// image may have used any lower version for a change of its own, and asks only for the records after its version.
-func (c *controller) createDraft() *draft {
-	next := newDraft(c.state)
-	if c.state.Version >= firstReplicatedVersion || !c.agent.hasOtherVoter() {
-		return next
-	}
-	next.Version = firstReplicatedVersion
-	if c.state.SizeVT() > maxRepeatedStateBytes {
-		return next
-	}
-	for _, node := range c.state.Nodes {
-		next.editNode(node.Id)
-	}
-	for _, group := range c.state.Groups {
-		next.editGroup(group.Id)
-	}
-	for _, record := range c.state.Credentials {
-		next.putCredential(record.Credential)
-	}
-	return next
-}
-
-// applyRequest passes request to planner, unless a second history could acknowledge it. A new join token is exempt, because
-// the first one may have expired.
-func (c *controller) applyRequest(planner *planner, request *meridianv1.TopologyRequest) (createdID uint32, err error) {
-	if request.GetJoin() == nil && !isNewJoinToken(request.GetPutCredential()) && c.agent.awaitsJoin() {
-		return 0, retryableError{c.agent.DescribeAwaitedJoin()}
-	}
-	nodeCount := len(planner.Nodes)
-	if createdID, err = planner.applyRequest(request); len(planner.Nodes) > nodeCount {
-		c.agent.hasAdmittedNode.Store(true)
-	}
-	return createdID, err
-}
-
-// isRemovedByRackCorrection reports whether a join at location, which replaces a node of the same machine and names another rack,
-// removes node too. A leader that awaits a join refuses a request to remove node, whose rack would in turn block that join.
-func (p *planner) isRemovedByRackCorrection(node *meridianv1.NodeRecord, location *meridianv1.NodeLocation) bool {
-	hasRackConflict := func(other *meridianv1.NodeRecord) bool {
-		return other.State != meridianv1.NodeState_NODE_STATE_REMOVED && other.Location.GetMachine() == location.Machine && other.Location.GetRack() != location.Rack
-	}
-	isPredecessor := func(other *meridianv1.NodeRecord) bool {
-		return hasRackConflict(other) && other.Location.GetPeerAddress() == location.PeerAddress
-	}
-	return p.awaitsJoin && hasRackConflict(node) && !p.observer.isLive(node.Id) && slices.ContainsFunc(p.Nodes, isPredecessor) &&
-		!slices.ContainsFunc(p.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) })
-}
-
-// MayRecoverAlone is that of replica.HostOptions. A log that ends before the State's configuration is certainly old.
-func (a *Agent) MayRecoverAlone(group replica.GroupID, lastIndex uint64) bool {
-	hasSearched := a.isFormationAllowed.Load() || a.isLeaderNeeded.Load() && a.GetFreshness() == FreshnessCurrent
-	return group != replica.TopologyGroupID || hasSearched && lastIndex >= a.State().FindGroup(topologyGroupID).ConfigurationIndex
-}
-
-// recordAnsweringRack takes each node that has supplied its State. Its disk may be an early image too, so it replaces the search
-// only once such nodes are in enough racks to complete the topology group, in which case no further join need come.
-func (a *Agent) recordAnsweringRack(source platform.NodeID) {
-	if a.isLeaderNeeded.Load() {
-		return
-	}
-	state := a.State()
-	for _, node := range []platform.NodeID{a.options.NodeID, source} {
-		if location := state.FindNode(uint32(node)).GetLocation(); location != nil && !slices.Contains(a.answeringRacks, location.Rack) {
-			a.answeringRacks = append(a.answeringRacks, location.Rack)
+// FindInitialVoter returns the node that joined with joinKey as an initial voter of the topology group, or 0. Its join must be
+// answered without a leader, because the group may need it to elect one.
+func (s State) FindInitialVoter(joinKey uint64) uint32 {
+	for _, voter := range s.FindGroup(topologyGroupID).InitialVoters {
+		if joinKey != 0 && s.FindNode(voter.Node).JoinKey == joinKey {
+			return voter.Node
 		}
 	}
-	a.isLeaderNeeded.Store(len(a.answeringRacks) >= int(state.Settings.ReplicaCount))
+	return 0
 }
 
-// hasCreatedAlone reports whether this node is the only initial voter of group, and an earlier process has created it. A
-// cache file is written, and another node is met, only after the group has committed a change.
-func (a *Agent) hasCreatedAlone(group *meridianv1.GroupRecord) bool {
-	return group.Id == topologyGroupID && len(group.InitialVoters) == 1 && (a.options.HasMetPeers || a.GetFreshness() == FreshnessLost)
+// NewJoinRequest returns the request to the topology group's leader for join.
+func NewJoinRequest(join *meridianv1.JoinRequest) *meridianv1.TopologyRequest {
+	record := &meridianv1.NodeRecord{Location: join.Location, JoinKey: join.JoinKey}
+	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: record}}
+}
+
+// NewFormation starts the formation formationID of the cluster that unformed describes. first describes the first node's process.
+func NewFormation(unformed State, formationID string, first *meridianv1.JoinRequest) *Formation {
+	f := &Formation{settings: unformed.Settings.CloneVT()}
+	f.settings.FormationId = formationID
+	for _, record := range unformed.Credentials {
+		f.AddCredential(record.Credential)
+	}
+	f.candidates = []*candidate{{request: first, callCount: 1}}
+	return f
+}
+
+// AddCredential adds credential to the first State.
+func (f *Formation) AddCredential(credential *meridianv1.Credential) {
+	f.credentials = append(f.credentials, credential)
+}
+
+// HasCredential reports whether the credential with id is from `meridian init` or AddCredential.
+func (f *Formation) HasCredential(id uint64) bool {
+	return slices.ContainsFunc(f.credentials, func(credential *meridianv1.Credential) bool { return credential.Id == id })
+}
+
+// AddJoin counts the process of request as running until release is called. Its error wraps ErrUnavailable or ErrRefused.
+func (f *Formation) AddJoin(request *meridianv1.JoinRequest) (release func(), err error) {
+	state, _ := f.BuildState()
+	// An observer that has not warmed up takes no node for down, so the join replaces none.
+	planner := &planner{draft: newDraft(state), observer: newObserver(Tuning{}, 0), logger: slog.New(slog.DiscardHandler)}
+	if _, err := planner.applyRequest(NewJoinRequest(request)); errors.As(err, new(retryableError)) {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	index := slices.IndexFunc(f.candidates, func(other *candidate) bool { return other.request.JoinKey == request.JoinKey })
+	if index < 0 {
+		if len(f.candidates) >= MaxNodeCount {
+			f.candidates = f.listRunning()
+		}
+		index, f.candidates = len(f.candidates), append(f.candidates, &candidate{})
+	}
+	joined := f.candidates[index]
+	joined.request = request
+	joined.callCount++
+	return func() { joined.callCount-- }, nil
+}
+
+func (f *Formation) listRunning() []*candidate {
+	return slices.DeleteFunc(slices.Clone(f.candidates), func(c *candidate) bool { return c.callCount == 0 })
+}
+
+// ListSeeds returns the seeds of the running processes, sorted.
+func (f *Formation) ListSeeds() (seeds []string) {
+	for _, running := range f.listRunning() {
+		seeds = append(seeds, running.request.Seeds...)
+	}
+	slices.Sort(seeds)
+	return slices.Compact(seeds)
+}
+
+// BuildState returns the first State of a cluster of the running processes. Unless isComplete, they are in too few racks,
+// and the State must not be stored.
+func (f *Formation) BuildState() (_ State, isComplete bool) {
+	running := f.listRunning()
+	locations := make([]*meridianv1.NodeLocation, len(running))
+	for index, c := range running {
+		locations[index] = c.request.Location
+	}
+	state := buildInitialState(f.settings, locations, f.credentials)
+	for index, c := range running {
+		state.Nodes[index].JoinKey = c.request.JoinKey
+	}
+	voters := state.FindGroup(topologyGroupID).InitialVoters
+	for _, voter := range voters {
+		voter.Incarnation = running[voter.Node-1].request.Incarnation
+	}
+	return state, len(voters) == int(f.settings.ReplicaCount)
+}
+
+// BuildStatus returns the status of a cluster that has not formed. Its node IDs are provisional.
+func (f *Formation) BuildStatus() *meridianv1.ClusterStatus {
+	state, _ := f.BuildState()
+	state.FindGroup(topologyGroupID).Placement = nil
+	reports := map[uint32]*meridianv1.NodeReport{}
+	for index, running := range f.listRunning() {
+		reports[uint32(index+1)] = &meridianv1.NodeReport{Usage: &meridianv1.NodeUsage{}, Binary: running.request.Binary}
+	}
+	status := buildStatus(state, reports)
+	status.FormationId = ""
+	status.Warnings = append(status.Warnings, f.DescribeMissingNodes())
+	return status
+}
+
+// DescribeMissingNodes says what the formation waits for.
+func (f *Formation) DescribeMissingNodes() string {
+	racks := map[string]bool{}
+	for _, running := range f.listRunning() {
+		racks[running.request.Location.Rack] = true
+	}
+	return fmt.Sprintf("the cluster has not formed, and changes nothing until nodes in %d racks are running; now they are in %d. "+
+		"If it has formed before, the first node's disk is an old image: start that node with --join and the address of another", f.settings.ReplicaCount, len(racks))
+}
+
+// addSoleVoterWarning covers a cluster that one of the first three releases left before its topology group had grown. That voter
+// leads only while its position file, or an operator, vouches for its disk.
+func (b *statusBuilder) addSoleVoterWarning() {
+	group := b.state.FindGroup(topologyGroupID)
+	if b.state.Settings.FormationId != "" || len(b.state.Groups[0].Placement) > 0 || b.status.TopologyGroup.Leader != 0 || len(group.Placement) == 0 {
+		return
+	}
+	b.addWarning("an earlier release began to form this cluster, and it has no shard yet. If the disk of node 1 was not restored from an image, run " +
+		"`meridian node confirm-disk 1`; if it was, start the other nodes; if its log is lost, create the cluster anew with `meridian init`")
 }

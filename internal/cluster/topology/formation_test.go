@@ -1,46 +1,75 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
-	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
-// startUnformedCluster returns a new cluster of which only node 1 runs.
-func startUnformedCluster(t *testing.T, replicaCount int) *testCluster {
-	c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
-	settings := &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(replicaCount), InitialShardCount: 1}
-	initial, err := NewInitialState(settings, []*meridianv1.NodeLocation{nil}, nil)
-	if err != nil {
+func TestFormationNeedsRunningProcessesInDistinctRacks(t *testing.T) {
+	formation := newTestFormation(t, newTestSettings(4, 1, 3))
+	addJoin := func(index int, expectedComplete bool) (release func()) {
+		t.Helper()
+		release, err := formation.AddJoin(newTestJoin(index, 3))
+		if _, isComplete := formation.BuildState(); err != nil || isComplete != expectedComplete {
+			t.Fatalf("join %d: error %v and isComplete %t, expected %t", index, err, isComplete, expectedComplete)
+		}
+		return release
+	}
+	addJoin(1, false)()
+	addJoin(3, false)
+	addJoin(2, false)
+	if status := formation.BuildStatus(); len(status.Nodes) != 3 || status.Available || status.FormationId != "" || !strings.Contains(fmt.Sprint(status.Warnings), "now they are in 2") {
+		t.Fatalf("status %v, expected 3 nodes of an unformed cluster in 2 racks", status)
+	}
+	// A repeated join keeps its position, and counts until its last call has ended.
+	release := addJoin(1, true)
+	addJoin(1, true)
+	release()
+	state, isComplete := formation.BuildState()
+	var voters []string
+	for _, voter := range state.FindGroup(topologyGroupID).InitialVoters {
+		voters = append(voters, fmt.Sprint(voter.Node, " ", state.FindNode(voter.Node).Location.Machine, " ", voter.Incarnation))
+	}
+	if expected := []string{"1 machine0 2001", "2 machine1 2003", "4 machine2 2005"}; !isComplete || !slices.Equal(voters, expected) || state.GetFormationID() != "formation" {
+		t.Fatalf("formation %q has the voters %q, expected %q", state.GetFormationID(), voters, expected)
+	}
+	if voter, other := state.FindInitialVoter(1002), state.FindInitialVoter(1003); voter != 4 || other != 0 {
+		t.Fatalf("the join keys lead to the voters %d and %d, expected 4 and 0", voter, other)
+	}
+}
+
+func TestFormationRefusesConflictingJoins(t *testing.T) {
+	formation := newTestFormation(t, newTestSettings(3, 1, 3))
+	release, _ := formation.AddJoin(newTestJoin(1, 3))
+	corrected := newTestJoin(1, 3)
+	corrected.JoinKey, corrected.Location.Rack = 7, "rack2"
+	otherRack := newTestJoin(2, 3)
+	otherRack.Location.Machine = "machine1"
+	for request, expected := range map[*meridianv1.JoinRequest]error{corrected: ErrUnavailable, otherRack: ErrRefused, {JoinKey: 8}: ErrRefused} {
+		if _, err := formation.AddJoin(request); !errors.Is(err, expected) {
+			t.Errorf("join %v: error %v, expected %v", request, err, expected)
+		}
+	}
+	// Nothing remains of a process that has ended.
+	release()
+	if _, err := formation.AddJoin(corrected); err != nil {
 		t.Fatal(err)
 	}
-	c.addNode(1, newLocation(0, replicaCount), initial)
-	return c
 }
 
-// startFormingCluster returns a cluster whose last node has just joined.
-func startFormingCluster(t *testing.T, replicaCount int) *testCluster {
-	c := startUnformedCluster(t, replicaCount)
-	for index := 1; index < replicaCount; index++ {
-		c.joinNode(newLocation(index, replicaCount))
-	}
-	return c
-}
-
-// Node 1 is the whole cluster at first. Its loss may end the cluster only as long as that has no shard.
 func TestNewClusterReplacesADiskThatIsLostAtAnyTime(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		for lost := uint32(1); lost <= 3; lost++ {
 			for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 50 * time.Millisecond {
-				c := startFormingCluster(t, replicaCount)
-				if c.RunFor(delay); lost == 1 {
-					c.RunUntil(func() bool { return len(c.nodes[1].agent.State().Groups[0].Placement) > 0 }, time.Minute)
-				}
+				c := startFormingCluster(t, replicaCount, 1, replicaCount)
+				c.RunFor(delay)
 				c.cutPower(lost)
 				c.RunFor(3 * time.Second)
 				response, err := c.sendRequest(0, newJoinRequest(c.nodes[lost].location, 1))
@@ -56,40 +85,14 @@ func TestNewClusterReplacesADiskThatIsLostAtAnyTime(t *testing.T) {
 
 // rebootNode restarts the node as one whose disk may be an image.
 func (c *testCluster) rebootNode(id uint32, changeDisk func()) {
-	node := c.nodes[id]
-	node.PowerOff()
+	c.cutPower(id)
 	changeDisk()
-	node.positions, node.awaitsFormation = &replica.MemoryPositionStore{}, true
 	c.startNode(id)
 }
 
-func TestEarlyImagesOfTwoNodesDoNotLeadWithoutARequest(t *testing.T) {
-	c := startUnformedCluster(t, 3)
-	c.joinNode(newLocation(1, 3))
-	c.RunFor(3 * time.Second)
-	first, second := c.nodes[1].Disk(), c.nodes[2].Disk()
-	firstImage, secondImage := first.SaveImage(), second.SaveImage()
-	c.joinNode(newLocation(2, 3))
-	c.waitUntilSettled(10 * time.Second)
-	c.nodes[3].Kill()
-	c.rebootNode(1, func() { first.RestoreImage(firstImage) })
-	c.rebootNode(2, func() { second.RestoreImage(secondImage) })
-	if c.RunUntil(func() bool { return c.nodes[1].agent.controller != nil }, 20*time.Second) {
-		t.Fatal("the image of node 1 leads the topology group alone")
-	}
-}
-
-func TestFormationContinuesAfterARebootOfTheFirstNode(t *testing.T) {
-	c := startUnformedCluster(t, 3)
-	c.joinNode(newLocation(1, 3))
-	c.rebootNode(1, func() {})
-	c.joinNode(newLocation(2, 3))
-	c.waitUntilSettled(20 * time.Second)
-	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
-		c := startFormingCluster(t, 3)
-		c.RunFor(delay)
-		c.rebootNode(1, func() {})
-		c.waitUntilSettled(20 * time.Second)
+func (c *testCluster) rebootAllNodes() {
+	for id := range uint32(len(c.nodes)) {
+		c.rebootNode(id+1, func() {})
 	}
 }
 
@@ -99,11 +102,8 @@ func TestFormationKeepsTheFirstReplicaThroughRestarts(t *testing.T) {
 			c.nodes[1].Kill()
 			c.startNode(1)
 		},
-		"reboot of all": func(c *testCluster) {
-			for id := range uint32(len(c.nodes)) {
-				c.rebootNode(id+1, func() {})
-			}
-		},
+		"reboot":        func(c *testCluster) { c.rebootNode(1, func() {}) },
+		"reboot of all": (*testCluster).rebootAllNodes,
 		"kill, and reboot of node 2": func(c *testCluster) {
 			c.nodes[1].Kill()
 			c.rebootNode(2, func() {})
@@ -113,7 +113,7 @@ func TestFormationKeepsTheFirstReplicaThroughRestarts(t *testing.T) {
 		for _, replicaCount := range []int{3, 5} {
 			for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 37 * time.Millisecond {
 				t.Run(fmt.Sprintf("%s, %d replicas, after %v", name, replicaCount, delay), func(t *testing.T) {
-					c := startFormingCluster(t, replicaCount)
+					c := startFormingCluster(t, replicaCount, 1, replicaCount)
 					c.RunFor(delay)
 					restartNodes(c)
 					c.waitUntilSettled(20 * time.Second)
@@ -121,176 +121,6 @@ func TestFormationKeepsTheFirstReplicaThroughRestarts(t *testing.T) {
 						t.Fatalf("node 1 has the replicas %+v, expected the initial one of the topology group", groups)
 					}
 				})
-			}
-		}
-	}
-}
-
-func TestEarlyImageAcceptsNoChangeBeforeAJoin(t *testing.T) {
-	putCredential := func(c *testCluster, node uint32, credential *meridianv1.Credential) (err error) {
-		isAnswered := false
-		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: credential}}
-		c.nodes[node].agent.SendRequest(0, request, 5*time.Second, func(_ *meridianv1.TopologyResponse, result error) { isAnswered, err = true, result })
-		c.RunUntil(func() bool { return isAnswered }, time.Minute)
-		return err
-	}
-	for name, runAfterToken := range map[string]func(*testCluster){
-		"token only": func(*testCluster) {},
-		"restart": func(c *testCluster) {
-			c.nodes[1].Kill()
-			c.startNode(1)
-		},
-		"refused join": func(c *testCluster) {
-			if _, err := c.sendRequest(0, newJoinRequest(newLocation(2, 3), 0)); err == nil {
-				c.t.Fatal("a join with join_key 0 succeeded")
-			}
-		},
-		"repeated join": func(c *testCluster) {
-			record := c.nodes[1].agent.State().FindNode(2)
-			if _, err := c.sendRequest(0, newJoinRequest(record.Location, record.JoinKey)); err != nil {
-				c.t.Fatal(err)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startUnformedCluster(t, 3)
-			c.joinNode(newLocation(1, 3))
-			// The join is in the log, but not yet in the cache file.
-			c.rebootNode(1, func() {})
-			c.nodes[1].agent.AllowFormation()
-			if err := putCredential(c, 1, &meridianv1.Credential{Id: 1, Role: meridianv1.Role_ROLE_JOIN}); err != nil {
-				t.Fatal(err)
-			}
-			runAfterToken(c)
-			revoked := &meridianv1.Credential{Id: 1, Role: meridianv1.Role_ROLE_JOIN, Revoked: true}
-			for node := uint32(1); node <= 2; node++ {
-				if err := putCredential(c, node, revoked); err == nil || !strings.Contains(err.Error(), "changes nothing until") {
-					t.Fatalf("the revocation through node %d returned %v, expected a refusal", node, err)
-				}
-			}
-			// The new node is in the rack of node 1, which so remains the only voter.
-			c.joinNode(newLocation(3, 3))
-			if err := putCredential(c, 2, revoked); err != nil {
-				t.Fatalf("the revocation after a join returned %v", err)
-			}
-		})
-	}
-}
-
-func (c *testCluster) putJoinToken(id uint64, isRevoked bool) {
-	c.t.Helper()
-	credential := &meridianv1.Credential{Id: id, Name: fmt.Sprint("join-", id), Role: meridianv1.Role_ROLE_JOIN, Revoked: isRevoked}
-	if _, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: credential}}); err != nil {
-		c.t.Fatal(err)
-	}
-}
-
-// startClusterWithImage runs an early image of node 1 alone, where it creates tokenCount join tokens and must then change nothing.
-// It then starts the other nodes, which have revoked credential 1. With revokesFirst,
-// that revocation is the first change after the image, and so has the version of the image's first token.
-func startClusterWithImage(t *testing.T, tokenCount uint64, revokesFirst bool) *testCluster {
-	c := startUnformedCluster(t, 3)
-	c.putJoinToken(1, false)
-	c.joinNode(newLocation(1, 3))
-	c.RunFor(3 * time.Second)
-	first := c.nodes[1]
-	image := first.Disk().SaveImage()
-	if revokesFirst {
-		c.putJoinToken(1, true)
-	} else {
-		c.putJoinToken(100, false)
-	}
-	c.joinNode(newLocation(2, 3))
-	c.waitUntilSettled(10 * time.Second)
-	if !revokesFirst {
-		c.putJoinToken(1, true)
-	}
-	c.RunFor(time.Second)
-	c.nodes[2].Kill()
-	c.nodes[3].Kill()
-	c.rebootNode(1, func() { first.Disk().RestoreImage(image) })
-	first.agent.AllowFormation()
-	for index := range tokenCount {
-		c.putJoinToken(2+index, false)
-	}
-	version := first.agent.State().Version
-	if c.RunFor(2 * testDeadNodeTimeout); first.agent.State().Version != version {
-		t.Fatalf("the idle image advanced from version %d to %d", version, first.agent.State().Version)
-	}
-	c.startNode(2)
-	c.startNode(3)
-	return c
-}
-
-func checkImageLearnsRevocation(t *testing.T, tokenCount uint64, revokesFirst bool) error {
-	c := startClusterWithImage(t, tokenCount, revokesFirst)
-	first := c.nodes[1]
-	if !c.RunUntil(func() bool { return first.agent.State().FindCredential(1).GetRevoked() }, 20*time.Second) {
-		return fmt.Errorf("node 1 lacks the revocation at version %d", first.agent.State().Version)
-	}
-	return nil
-}
-
-func TestIdleEarlyImageKeepsItsVersion(t *testing.T) {
-	if err := checkImageLearnsRevocation(t, 1, false); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestJoinTokensOfAnEarlyImageHideNoRevocation(t *testing.T) {
-	if err := checkImageLearnsRevocation(t, 30, false); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestJoinTokenOfAnEarlyImageDoesNotHideTheChangeOfItsVersion(t *testing.T) {
-	if err := checkImageLearnsRevocation(t, 1, true); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestEarlyImageWithALongerLogCatchesUp(t *testing.T) {
-	c := startClusterWithImage(t, 100, false)
-	c.RunFor(time.Minute)
-	if status := c.getStatus(); status.TopologyGroup.FailuresTolerated != 1 {
-		t.Fatalf("the topology group tolerates no failure: %v", status.TopologyGroup)
-	}
-}
-
-func TestJoinCorrectsTheRackOfAMachineAfterARestartOfTheFirstNode(t *testing.T) {
-	getLocation := func(index int, rack string) *meridianv1.NodeLocation {
-		location := newLocation(index, 3)
-		location.Machine, location.Rack = "machine2", rack
-		return location
-	}
-	for _, indexes := range [][]int{{2, 3}, {3, 2}} {
-		c := startUnformedCluster(t, 3)
-		expectRefusal := func(index int) {
-			t.Helper()
-			if _, err := c.sendRequest(0, newJoinRequest(getLocation(index, "rack2"), 1)); err == nil || !strings.Contains(err.Error(), "has declared that machine") {
-				t.Fatalf("the join at address %d returned %v, expected a refusal of its rack", index, err)
-			}
-		}
-		c.joinNode(newLocation(1, 3))
-		c.joinNode(getLocation(2, "rack1"))
-		c.joinNode(getLocation(3, "rack1"))
-		c.RunFor(3 * time.Second)
-		c.nodes[3].Kill()
-		c.rebootNode(1, func() {})
-		// Node 4 is live.
-		expectRefusal(2)
-		c.nodes[4].Kill()
-		c.RunFor(3 * time.Second)
-		// This join replaces no node.
-		expectRefusal(4)
-		c.rebootNode(1, func() {})
-		for _, index := range indexes {
-			c.joinNode(getLocation(index, "rack2"))
-		}
-		c.waitUntilSettled(20 * time.Second)
-		for id := uint32(3); id <= 4; id++ {
-			if state := c.findAgent().State().FindNode(id).State; state != meridianv1.NodeState_NODE_STATE_REMOVED {
-				t.Fatalf("node %d has state %v, expected removed", id, state)
 			}
 		}
 	}

@@ -95,25 +95,19 @@ func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridi
 	t.recordExpiry()
 	t.peerStamps[source] = message.Stamp
 	switch a := t.agent; {
-	case message.Version > a.State().Version, a.showsFormedCluster(message):
+	case message.Version > a.State().Version:
 		if a.tick >= t.fetchTick {
 			t.fetchTick = a.tick + 1
 			a.sendMessage(source, &meridianv1.TopologyMessage{Report: a.buildReport(false)})
 		}
 	case source == a.options.NodeID:
-		// The other members may have replaced this leader, unless there are none.
-		if message.Authoritative && a.State().IsForming() && t.recordAnswer(message.Stamp) {
-			t.setValue(FreshnessCurrent)
-		}
+		// The other members may have replaced this leader.
 	case message.CacheLost && !message.Authoritative, !t.recordAnswer(message.EchoedStamp):
 	case message.Authoritative, a.controller != nil && a.controller.isAuthoritative():
 		t.setValue(FreshnessCurrent)
-	default:
-		a.recordAnsweringRack(source)
-		if a.GetFreshness() < FreshnessPending {
-			t.currentTick = a.tick + peerWaitTickCount
-			t.setValue(FreshnessPending)
-		}
+	case a.GetFreshness() < FreshnessPending:
+		t.currentTick = a.tick + peerWaitTickCount
+		t.setValue(FreshnessPending)
 	}
 }
 
@@ -156,7 +150,7 @@ func (s State) listPeers(self uint32) (peers []platform.NodeID) {
 	return slices.DeleteFunc(slices.Compact(peers), func(peer platform.NodeID) bool { return peer == platform.NodeID(self) })
 }
 
-// MergeChanges adopts changes, which another node's State.GetChanges returned for GetBaseVersion, and then calls done on the Agent's queue.
+// MergeChanges adopts changes, which another node's State.GetChanges returned for this node's version, and then calls done on the Agent's queue.
 func (a *Agent) MergeChanges(changes *meridianv1.Topology, done func()) {
 	a.queue.Post(func() {
 		a.adoptChanges(changes)

@@ -1,15 +1,10 @@
 package topology
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/cluster/replica"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
-	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 func (c *testCluster) expectFreshness(id uint32, expected Freshness) {
@@ -85,64 +80,6 @@ func TestNodesStayCurrentWhenTheTopologyGroupStops(t *testing.T) {
 			c.expectFreshness(id, FreshnessCurrent)
 		}
 	}
-}
-
-func TestEarlyImageOfTheFirstNodeNeverLeadsAlone(t *testing.T) {
-	for _, hasStarted := range []bool{false, true} {
-		for _, isMember := range []bool{false, true} {
-			c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
-			initial, err := NewInitialState(&meridianv1.ClusterSettings{ReplicaCount: 3, InitialNodeCount: 4, InitialShardCount: 2}, []*meridianv1.NodeLocation{nil}, nil)
-			c.check(err)
-			c.addNode(1, newLocation(0, 3), initial)
-			first := c.nodes[1]
-			c.RunFor(2 * time.Second)
-			image := first.Disk().SaveImage()
-			for index := 1; index < 4; index++ {
-				c.joinNode(newLocation(index, 3))
-			}
-			c.waitUntilSettled(5 * time.Second)
-			if !isMember {
-				c.emptyNode(1, stateDraining)
-			}
-			c.revokeCredential()
-			first.PowerOff()
-			if first.Disk().Wipe(); hasStarted {
-				first.Disk().RestoreImage(image)
-			}
-			first.positions, first.awaitsFormation = &replica.MemoryPositionStore{}, true
-			c.Partition(1)
-			c.startNode(1)
-			c.RunFor(3 * time.Second)
-			c.Heal()
-			first.agent.SendRequest(0, newJoinRequest(newLocation(4, 3), 1), 5*time.Second, func(response *meridianv1.TopologyResponse, err error) {
-				if response.GetCreatedId() != 5 {
-					t.Errorf("hasStarted %t, isMember %t: a new node got the ID %d and error %v, expected 5", hasStarted, isMember, response.GetCreatedId(), err)
-				}
-			})
-			c.RunFor(6 * time.Second)
-			c.waitForRevocation(1, 0)
-			c.waitUntilSettled(time.Minute)
-			if groups := first.agent.host.Status().Groups; !isMember && !c.RunUntil(func() bool { return len(first.agent.host.Status().Groups) == 0 }, time.Minute) {
-				t.Errorf("hasStarted %t: the drained node keeps the replicas %+v", hasStarted, groups)
-			}
-		}
-	}
-}
-
-// The nodes outside the topology group cannot tell this partition from the loss of that group, in which actions must commit.
-func TestKnownIssuePartitionWithoutTheTopologyGroupMissesARevocation(t *testing.T) {
-	c := startTestCluster(t, 6, 2, 3)
-	outsiders, hosts := c.listOutsiders()
-	c.Partition(hosts...)
-	host := c.nodes[uint32(hosts[0])]
-	host.agent.SendRequest(0, newPutRequest(&meridianv1.Credential{Id: revokedID, Revoked: true}), 5*time.Second, func(*meridianv1.TopologyResponse, error) {})
-	c.waitForRevocation(uint32(hosts[0]), 5*time.Second)
-	c.RunFor(5 * time.Second)
-	var violation error
-	if c.nodes[outsiders[0]].agent.GetFreshness() == FreshnessCurrent && !c.hasRevocation(outsiders[0]) {
-		violation = errors.New("a node trusts a list that lacks a committed revocation")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestDelayedMessagesDoNotKeepANodeCurrent(t *testing.T) {

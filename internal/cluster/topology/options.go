@@ -41,11 +41,8 @@ type Options struct {
 	CachePath string
 	// Initial is the State with which the node was created. It is used if there is no later one.
 	Initial State
-	// HasMetPeers says that an earlier process of this node has had a connection to another node.
-	HasMetPeers bool
-	// AwaitsFormation makes MayRecoverAlone false until AllowFormation, or until another node has supplied its State
-	// and the group needs a leader. As the only voter, the node then accepts only joins and join tokens until it has admitted a node.
-	AwaitsFormation bool
+	// Incarnation is the random, nonzero number of this process that it has stated in its join. If it is 0, the Agent draws one.
+	Incarnation uint64
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
 	// RequestCheckpoint asks the local replica of shard for a checkpoint.

@@ -82,7 +82,7 @@ func (p *placer) completePlacement(nodes []uint32) []uint32 {
 	return nil
 }
 
-// growTopologyGroup extends the group from its first node, in one step, once there are enough racks.
+// growTopologyGroup completes a group that one of the first three releases created with one voter, in one step, once there are enough racks.
 func (p *placer) growTopologyGroup() {
 	if group := p.FindGroup(topologyGroupID); len(group.Placement) < int(p.Settings.ReplicaCount) {
 		if placement := p.completePlacement(group.Placement); placement != nil {
@@ -99,7 +99,7 @@ func (p *placer) isTopologyGroupComplete() bool {
 }
 
 // placeInitialShards places all shards once the number of nodes given to `meridian init` has joined. No data is
-// accepted while the loss of node 1 could still end the topology group.
+// accepted before the topology group has all its voters.
 func (p *placer) placeInitialShards() {
 	if len(p.Groups[0].Placement) > 0 || !p.isTopologyGroupComplete() || len(p.candidates) < int(p.Settings.InitialNodeCount) || p.completePlacement(nil) == nil {
 		return

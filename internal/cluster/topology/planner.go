@@ -18,8 +18,6 @@ type planner struct {
 	logger   *slog.Logger
 	// leaders holds the report of each group's leader.
 	leaders map[uint32]*meridianv1.ReplicaReport
-	// awaitsJoin is the result of Agent.awaitsJoin: the leader may be an early image.
-	awaitsJoin bool
 }
 
 // plan records what the nodes report, and then decides where replicas and leaders should be.
@@ -66,10 +64,6 @@ func (p *planner) recordSilences() {
 		}
 		recorded := time.Duration(node.SilenceMs) * time.Millisecond
 		isFirstRecord := p.observer.inheritSilence(node.Id, recorded)
-		if p.awaitsJoin {
-			// States are merged by version, so an idle image must not overtake the real cluster's.
-			continue
-		}
 		silence := min(p.observer.getSilence(node.Id), timeout).Truncate(time.Millisecond)
 		if silence < recorded || silence > recorded && (isFirstRecord || silence-recorded >= timeout/silenceRecordCount) {
 			p.editNode(node.Id).SilenceMs = uint64(silence.Milliseconds())

@@ -48,7 +48,7 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 		if len(group.Placement) > 0 {
 			host.SetPlacement(id, convertNodeIDs(group.Placement))
 		}
-		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil && !r.agent.hasCreatedAlone(group) {
+		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil && r.mayBootstrap(group) {
 			r.bootstrapGroup(group, voter)
 		}
 		if isHost(previousGroup, self) && !isHost(group, self) {
@@ -60,6 +60,12 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 			r.agent.options.Logger.Warn("this node has been removed from the cluster; stop it and delete its data directory")
 		}
 	}
+}
+
+// mayBootstrap is false for the only voter that an earlier release named for the topology group. It is also false for that group after
+// the loss of the cache, which is written only once the group has had a leader.
+func (r *reconciler) mayBootstrap(group *meridianv1.GroupRecord) bool {
+	return group.Id != topologyGroupID || len(group.InitialVoters) > 1 && r.agent.GetFreshness() != FreshnessLost
 }
 
 func findInitialVoter(group *meridianv1.GroupRecord, node uint32) *meridianv1.InitialVoter {

@@ -132,7 +132,6 @@ func (a *Agent) serveRequest(source platform.NodeID, message *meridianv1.Topolog
 	case *meridianv1.TopologyRequest_MissedSplit:
 		a.createMissedChild(message.Request.GetMissedSplit())
 	default:
-		a.isLeaderNeeded.Store(true)
 		if a.controller != nil {
 			a.controller.enqueueRequest(queuedRequest{source: source, version: message.Version, request: message.Request})
 		}

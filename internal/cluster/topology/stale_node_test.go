@@ -140,7 +140,7 @@ func TestCacheOfAnotherClusterIsIgnored(t *testing.T) {
 	foreign, err := NewInitialState(&meridianv1.ClusterSettings{ClusterId: "other", ReplicaCount: 3, InitialNodeCount: 3, InitialShardCount: 8},
 		[]*meridianv1.NodeLocation{nil}, nil)
 	c.check(err)
-	foreign.Version = firstReplicatedVersion + 1000
+	foreign.Version = 1_000_000
 	c.nodes[3].Kill()
 	c.check(WriteFile(c.nodes[3].Disk().Files(), "/topology", encodeMessage(foreign)))
 	c.startNode(3)

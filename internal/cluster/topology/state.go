@@ -36,6 +36,10 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 	if err := validateSettings(settings); err != nil {
 		return State{}, err
 	}
+	return buildInitialState(settings, nodes, credentials), nil
+}
+
+func buildInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.NodeLocation, credentials []*meridianv1.Credential) State {
 	slotMap := BuildInitialSlotMap(settings)
 	draft := newDraft(State{&meridianv1.Topology{
 		Settings: settings, SlotMapVersion: slotMap.Version, ActiveVersion: uint32(clusterversion.Latest), RequiredVersion: uint32(clusterversion.Latest),
@@ -58,7 +62,7 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 	for _, credential := range credentials {
 		draft.putCredential(credential)
 	}
-	return draft.State, nil
+	return draft.State
 }
 
 // BuildInitialSlotMap returns the slot map with which a new or a restored cluster starts.

@@ -60,7 +60,7 @@ type statusBuilder struct {
 
 func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridianv1.ClusterStatus {
 	status := &meridianv1.ClusterStatus{
-		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
+		ClusterId: state.Settings.ClusterId, FormationId: state.GetFormationID(), TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
 		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
 		AncestorClusterIds: state.Settings.GetRestore().GetAncestorClusterIds(),
 		ActiveVersion:      uint32(state.Active()), RequiredVersion: uint32(state.Required()),
@@ -90,6 +90,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		status.Settled = status.Settled && reports[node.Id].GetTopologyVersion() <= state.Version
 	}
 	b.addWarnings()
+	b.addSoleVoterWarning()
 	b.addUpgradeWarnings()
 	return status
 }

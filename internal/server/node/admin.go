@@ -31,9 +31,8 @@ type adminService struct {
 	queries   *query.Service
 	clock     *clusterclock.Clock
 	// awaitTime returns nil once authority.GetTime may be trusted.
-	awaitTime        func(context.Context) error
-	addresses        *addressBook
-	prepareFormation func(ctx context.Context, seeds []string) error
+	awaitTime func(context.Context) error
+	addresses *addressBook
 }
 
 // awaitResult calls start and waits for its callback or for the end of ctx.
@@ -54,11 +53,6 @@ func awaitResult[Result any](ctx context.Context, start func(done func(Result, e
 
 // sendRequest returns a gRPC status error unless destination, or with 0 the leader, accepts request.
 func (s *adminService) sendRequest(ctx context.Context, destination uint32, request *meridianv1.TopologyRequest) (*meridianv1.TopologyResponse, error) {
-	if destination == 0 && request.GetJoin() == nil {
-		if err := s.prepareFormation(ctx, nil); err != nil {
-			return nil, err
-		}
-	}
 	if ctx.Err() != nil {
 		// The caller may already have sent a later request through another node.
 		return nil, status.FromContextError(ctx.Err()).Err()
@@ -67,13 +61,18 @@ func (s *adminService) sendRequest(ctx context.Context, destination uint32, requ
 	response, err := awaitResult(ctx, func(done func(*meridianv1.TopologyResponse, error)) {
 		s.agent.SendRequest(platform.NodeID(destination), request, requestTimeout, done)
 	})
+	return response, convertRequestError(err)
+}
+
+// convertRequestError gives the errors of package topology their gRPC codes.
+func convertRequestError(err error) error {
 	switch {
 	case errors.Is(err, topology.ErrUnavailable):
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return status.Error(codes.Unavailable, err.Error())
 	case errors.Is(err, topology.ErrRefused):
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	return response, err
+	return err
 }
 
 // CatchUp returns once the node's State has every change that was committed before the call.
@@ -102,7 +101,8 @@ func (s *adminService) SetNodeState(ctx context.Context, request *meridianv1.Set
 }
 
 func (s *adminService) ConfirmDisk(ctx context.Context, request *meridianv1.ConfirmDiskRequest) (*meridianv1.ConfirmDiskResponse, error) {
-	if err := checkRevocations(ctx, s.agent); err != nil {
+	// The only node of a cluster that an earlier release began to form has no peer to ask for revocations.
+	if err := checkRevocations(ctx, s.agent); err != nil && (len(s.agent.State().Nodes) > 1 || ctx.Err() != nil) {
 		return nil, err
 	}
 	if s.agent.State().FindNode(request.Node) == nil {
@@ -129,13 +129,10 @@ func (s *adminService) SplitShard(ctx context.Context, request *meridianv1.Split
 }
 
 func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.CreateJoinTokenRequest) (*meridianv1.CreateJoinTokenResponse, error) {
-	if request.LifetimeSeconds == 0 {
-		return nil, status.Error(codes.InvalidArgument, "lifetime_seconds is 0, expected at least 1")
-	}
 	if err := s.awaitExactTime(ctx); err != nil {
 		return nil, err
 	}
-	token, credential, err := issueJoinToken(s.authority, time.Duration(request.LifetimeSeconds)*time.Second)
+	token, credential, err := issueRequestedJoinToken(s.authority, request)
 	if err != nil {
 		return nil, err
 	}
@@ -162,16 +159,16 @@ func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest
 	if _, err := s.VerifyBinary(ctx, request.Binary); err != nil {
 		return nil, err
 	}
-	if err := s.prepareFormation(ctx, request.Seeds); err != nil {
-		return nil, err
-	}
-	body := &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: request.Location, JoinKey: request.JoinKey}}
-	response, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
-	if err != nil {
-		return nil, err
+	node := s.agent.State().FindInitialVoter(request.JoinKey)
+	if node == 0 {
+		response, err := s.sendRequest(ctx, 0, topology.NewJoinRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		node = response.CreatedId
 	}
 	authority, err := s.authority.Encode()
-	return &meridianv1.NodeIdentity{Node: response.CreatedId, Authority: authority, Topology: s.agent.State().Topology}, err
+	return &meridianv1.NodeIdentity{Node: node, Authority: authority, Topology: s.agent.State().Topology}, err
 }
 
 func (s *adminService) PutCredential(ctx context.Context, credential *meridianv1.Credential) error {

@@ -36,7 +36,7 @@ const (
 type CoreOptions struct {
 	NodeID   platform.NodeID
 	Location *meridianv1.NodeLocation
-	// Topology is any version that lists this node: from topology.NewInitialState, or from its join.
+	// Topology is any version that lists this node: from its formation, or from its join.
 	Topology topology.State
 	Runtime  platform.Runtime
 	// Network must not have started.
@@ -64,9 +64,9 @@ type CoreOptions struct {
 	MachineFS *diskwait.FS
 	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
 	OnTopologyChange func(changes *meridianv1.Topology)
-	// HasMetPeers, AwaitsFormation and MeasureUsage are those of topology.Options.
-	HasMetPeers, AwaitsFormation bool
-	MeasureUsage                 func(*meridianv1.NodeUsage)
+	// Incarnation and MeasureUsage are those of topology.Options.
+	Incarnation  uint64
+	MeasureUsage func(*meridianv1.NodeUsage)
 	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
 	AcceptsClockSteps bool
 	// Fence is that of detour.Network.
@@ -114,7 +114,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
-		HasMetPeers: options.HasMetPeers, AwaitsFormation: options.AwaitsFormation,
+		Incarnation: options.Incarnation,
 	})
 	detours.CountMajorities = func(isIncluded func(platform.NodeID) bool) (int, int) {
 		return countMajorities(c.agent.State().Shards(), isIncluded)
@@ -141,7 +141,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
-		LogMirror: options.LogMirror, MayRecoverAlone: c.agent.MayRecoverAlone,
+		LogMirror: options.LogMirror,
 	})
 	if err != nil {
 		return nil, err

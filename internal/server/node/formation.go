@@ -2,28 +2,39 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/cluster/transport"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 const (
 	firstNodeID = 1
-	// initLineage in a position file says that no process has run since Init. Real lineages are odd.
+	// initLineage in a position file says that no node has run from the directory since Init. Real lineages are odd.
 	initLineage = 2
 	// formationDelay is the time that a running cluster has to contact its first node. Its leader tries twice a second.
-	formationDelay = 3 * time.Second
+	formationDelay = 6 * rendezvousInterval
+	// maxSearchCount bounds the addresses at which one search looks for a formed cluster.
+	maxSearchCount = 8 * maxContactCount
 )
 
-// markInitialized lets the first start in dataDirectory create the cluster at once. The mark is in shared memory, so no image
-// of the disk has it. Without it, the node searches for the cluster first.
+// markInitialized lets the first node in dataDirectory form the cluster without a search. The mark is in shared memory, so no
+// image of the disk has it.
 func markInitialized(dataDirectory, clusterID string) {
 	if positions, err := replica.OpenSharedPositionStore(dataDirectory, clusterID, firstNodeID); err == nil {
 		positions.StartLineage(initLineage)
@@ -31,35 +42,189 @@ func markInitialized(dataDirectory, clusterID string) {
 	}
 }
 
-// prepareFormation precedes each request to the topology group. The first node's files may be an image from before the others
-// joined, so it leads that group alone only if it finds no sign of a later topology: at the addresses that it knows or at
-// seeds, in a message from another node, or in the caller's token. Any other node searches too, because its request
-// lets the first one lead. Only a join or a new join token starts the formation. Until a join, the leader refuses all other requests.
-func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
-	agent := p.core.Agent()
-	callerID := auth.GetCredential(ctx).GetId()
-	method, _ := grpc.Method(ctx)
-	isJoin := auth.GetCredential(ctx).GetRole() == meridianv1.Role_ROLE_JOIN
-	isSearchNeeded := !p.isFirstStart && !p.hasJoined && !agent.HasAdmittedNode()
-	if state := agent.State(); !state.IsForming() || !isSearchNeeded && state.FindCredential(callerID) != nil {
-		return nil
+func (p *process) hasInitMark() bool {
+	positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory, p.authority.ClusterID(), firstNodeID)
+	if err != nil {
+		return false
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(p.startTime + formationDelay - p.runtime.MonotonicTime()):
+	defer positions.Close()
+	return positions.GetLineage() == initLineage
+}
+
+// hasCoreFiles reports whether a Core has run from the data directory.
+func (p *process) hasCoreFiles() bool {
+	return slices.ContainsFunc([]string{hostDirectoryName, topologyCacheFileName}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(p.config.DataDirectory, name))
+		return err == nil
+	})
+}
+
+// needsFormation reports whether the data directory has nothing but the identity from `meridian init`. An earlier release kept that for ever.
+func (p *process) needsFormation() bool {
+	state := topology.State{Topology: p.identity.Topology}
+	return state.IsUnformed() || p.identity.Node == firstNodeID && state.IsFromEarlierInit() && !p.hasCoreFiles()
+}
+
+// unformedNode is the first node before the cluster has formed. It runs no replica and writes no file. Its directory may be an
+// image of a cluster that has formed long ago, so it also searches for that one, and takes its topology if it finds it.
+type unformedNode struct {
+	*process
+	// joinArrivals is signalled after each join, and foundStates receives the topology of a formed cluster.
+	joinArrivals chan struct{}
+	foundStates  chan topology.State
+
+	mutex     sync.Mutex
+	formation *topology.Formation
+}
+
+// formCluster returns once the node's identity, which it stores, has the topology of a formed cluster.
+func (p *process) formCluster(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The goroutines that serve may outlive this call, so they get copies of what the process is about to change.
+	authority, identity := *p.authority, p.identity.CloneVT()
+	n := &unformedNode{
+		process:      &process{config: p.config, logger: p.logger, location: p.location.CloneVT(), authority: &authority, identity: identity, rendezvousToken: p.rendezvousToken},
+		joinArrivals: make(chan struct{}, 1), foundStates: make(chan topology.State, 1),
+		formation: topology.NewFormation(topology.State{Topology: identity.Topology}, fmt.Sprintf("%016x", rand.Uint64()), p.newJoinRequest(0, nil).CloneVT()),
 	}
-	p.exchangeAddresses(ctx, slices.Concat(seeds[:min(len(seeds), maxContactCount)], p.listContacts(agent.State())))
-	switch state := agent.State(); {
-	case ctx.Err() != nil:
-		return status.FromContextError(ctx.Err()).Err()
-	case !state.IsForming():
-	case state.FindCredential(callerID) == nil:
-		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
-			p.identity.Node, callerID)
-	case isJoin || method == meridianv1.Admin_CreateJoinToken_FullMethodName:
-		agent.AllowFormation()
-	case !agent.HasReachedLeader():
-		return status.Error(codes.Unavailable, agent.DescribeAwaitedJoin().Error())
+	certificate, err := authority.IssueNodeIdentity(firstNodeID, p.location.ClientAddress, p.location.PeerAddress)
+	if err != nil {
+		return err
 	}
-	return nil
+	clientListener, peerListener, err := p.listen()
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
+	defer n.serveClients(clientListener, certificate.NewGatewayConfig())()
+	go n.acceptPeers(ctx, peerListener, certificate.NewPeerServerConfig())
+	p.logger.Info("waiting for the nodes that form the cluster", "cluster", authority.ClusterID(), "address", p.location.ClientAddress)
+	state, err := n.awaitState(ctx)
+	p.hasJoined = n.hasJoined
+	if err != nil {
+		return err
+	}
+	p.identity.Topology = state.Topology
+	return writeIdentity(p.config.DataDirectory, p.identity)
+}
+
+// awaitState returns the topology of a cluster that it finds, or else that of a new one.
+func (n *unformedNode) awaitState(ctx context.Context) (topology.State, error) {
+	hasInitMark, hasCoreFiles, startTime := n.hasInitMark(), n.hasCoreFiles(), monotonic.GetTime()
+	if hasCoreFiles {
+		n.logger.Warn("the identity file is older than the node's other files, so the node forms no cluster and waits for its own")
+	}
+	ticker := time.NewTicker(rendezvousInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return topology.State{}, ctx.Err()
+		case state := <-n.foundStates:
+			n.logger.Warn("the data directory is from before the cluster formed; the node takes that cluster's topology", "formation", state.GetFormationID())
+			return state, nil
+		case <-ticker.C:
+			go n.searchCluster(ctx, n.listSearchAddresses())
+		case <-n.joinArrivals:
+		}
+		if _, isComplete := n.buildState(); !isComplete || hasCoreFiles {
+			continue
+		}
+		if !hasInitMark && (monotonic.GetTime()-startTime < formationDelay || !n.searchAllAddresses(ctx)) {
+			continue
+		}
+		if state, isComplete := n.buildState(); isComplete && ctx.Err() == nil {
+			n.logger.Info("forming the cluster", "formation", state.GetFormationID(), "node_count", len(state.Nodes))
+			n.hasJoined = true
+			return state, nil
+		}
+	}
+}
+
+func (n *unformedNode) buildState() (_ topology.State, isComplete bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.formation.BuildState()
+}
+
+// listSearchAddresses returns the node's own seeds, those that were given to Init, and those of the nodes that wait to join.
+func (n *unformedNode) listSearchAddresses() []string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	addresses := n.listContacts(topology.State{Topology: n.identity.Topology})
+	for _, seed := range n.formation.ListSeeds() {
+		if len(addresses) < maxSearchCount && seed != n.location.ClientAddress && !slices.Contains(addresses, seed) {
+			addresses = append(addresses, seed)
+		}
+	}
+	return addresses
+}
+
+// searchAllAddresses reports whether no formed cluster answers at any address, those of joins that arrive meanwhile included.
+func (n *unformedNode) searchAllAddresses(ctx context.Context) (isAbsent bool) {
+	addresses := n.listSearchAddresses()
+	n.searchCluster(ctx, addresses)
+	return len(n.foundStates) == 0 && slices.Equal(addresses, n.listSearchAddresses())
+}
+
+// searchCluster asks the nodes at the client addresses for their topology.
+func (n *unformedNode) searchCluster(ctx context.Context, addresses []string) {
+	n.askSeeds(ctx, addresses, &meridianv1.PeerAddresses{}, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
+		if response.TopologyChanges.GetSettings() == nil {
+			return
+		}
+		select {
+		case n.foundStates <- topology.State{Topology: response.TopologyChanges}:
+		default:
+		}
+	})
+}
+
+// acceptPeers asks each node that dials the peer port for its topology. Only a node of a formed cluster does so, and this node
+// may know no address of that.
+func (n *unformedNode) acceptPeers(ctx context.Context, listener net.Listener, config *tls.Config) {
+	slots := make(chan struct{}, maxSearchCount)
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(minJoinRetryDelay)
+			continue
+		}
+		slots <- struct{}{}
+		go func() {
+			defer func() { <-slots }()
+			if address := readClientAddress(socket, config); address != "" {
+				n.searchCluster(ctx, []string{address})
+			}
+		}()
+	}
+}
+
+// readClientAddress returns the client address of the node at the other end of socket, or "". It closes socket.
+func readClientAddress(socket net.Conn, config *tls.Config) string {
+	defer socket.Close()
+	secured := tls.Server(socket, config)
+	if socket.SetDeadline(time.Now().Add(rendezvousTimeout)) != nil {
+		return ""
+	}
+	if _, err := transport.ReadPreamble(socket); err != nil || secured.Handshake() != nil {
+		return ""
+	}
+	return auth.GetPeerClientAddress(secured.ConnectionState())
+}
+
+// identifyPeer is that of transport.Options. A node of another formation has its own history, and may have any node's ID.
+func (p *process) identifyPeer(state tls.ConnectionState) (platform.NodeID, error) {
+	node, err := p.authority.IdentifyPeer(state)
+	// A first node that has not formed its cluster is about to find this one.
+	if formationID := wire.GetFormationID(state); errors.Is(err, wire.ErrOtherFormation) && formationID != "" {
+		if _, isKnown := p.refusedFormations.LoadOrStore(formationID, true); !isKnown {
+			p.logger.Error("refused a node of a second cluster, which a copy of the data directory of `meridian init` has formed",
+				"address", auth.GetPeerClientAddress(state), "error", err)
+		}
+	}
+	return node, err
 }

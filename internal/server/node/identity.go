@@ -1,12 +1,9 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,14 +19,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
-)
-
-const (
-	joinAttemptTimeout = 2 * requestTimeout
-	minJoinRetryDelay  = 10 * time.Millisecond
-	maxJoinRetryDelay  = time.Second
-	// joinTimeout lets the nodes of a new cluster be started before its first node.
-	joinTimeout = 5 * time.Minute
 )
 
 // InitOptions describes a new cluster.
@@ -60,10 +49,10 @@ func Init(options InitOptions) (clusterID string, err error) {
 	if err != nil {
 		return "", err
 	}
-	state, err := topology.NewInitialState(&meridianv1.ClusterSettings{
+	state, err := topology.NewUnformedState(&meridianv1.ClusterSettings{
 		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
 		Restore: options.Restore,
-	}, []*meridianv1.NodeLocation{nil}, credentials)
+	}, credentials)
 	if err != nil {
 		return "", err
 	}
@@ -130,13 +119,21 @@ func issueJoinToken(authority *auth.Authority, lifetime time.Duration) (string, 
 	return token, credential, err
 }
 
+// issueRequestedJoinToken is issueJoinToken for an operator's request. It returns a gRPC status error for an invalid one.
+func issueRequestedJoinToken(authority *auth.Authority, request *meridianv1.CreateJoinTokenRequest) (string, *meridianv1.Credential, error) {
+	if request.LifetimeSeconds == 0 {
+		return "", nil, status.Error(codes.InvalidArgument, "lifetime_seconds is 0, expected at least 1")
+	}
+	return issueJoinToken(authority, time.Duration(request.LifetimeSeconds)*time.Second)
+}
+
 // PrepareInitDirectories creates the directories of Init, or reports why Init would refuse them.
 func PrepareInitDirectories(options InitOptions) error {
 	operatorPath := clusterdir.GetCredentialPath(options.ClusterDirectory, "operator")
 	if _, err := os.Stat(operatorPath); err == nil {
 		return fmt.Errorf("%s exists: the cluster directory belongs to another cluster", operatorPath)
 	}
-	if err := directories.RequireEmpty(options.DataDirectory, lockFileName); err != nil {
+	if err := directories.RequireEmpty(options.DataDirectory, lockFileName, joinNonceFileName); err != nil {
 		return fmt.Errorf("data directory: %w", err)
 	}
 	return errors.Join(durable.CreateDirectory(options.ClusterDirectory), durable.CreateDirectory(options.DataDirectory))
@@ -167,54 +164,4 @@ func readIdentity(dataDirectory string) (*meridianv1.NodeIdentity, error) {
 		return nil, fmt.Errorf("read the node's identity: %w; move %s aside and start the node with --join to rebuild it", err, dataDirectory)
 	}
 	return identity, nil
-}
-
-// joinCluster asks the seeds in turn to admit a node at location, until one does or refuses for good.
-func joinCluster(ctx context.Context, seeds []string, token string, location *meridianv1.NodeLocation, logger *slog.Logger) (*meridianv1.NodeIdentity, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1, Seeds: seeds, Binary: topology.DescribeBinary("")}
-	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
-		var lastError error
-		for _, seed := range seeds {
-			identity, err := requestJoin(ctx, seed, token, request)
-			if err == nil {
-				return identity, nil
-			}
-			lastError = fmt.Errorf("join through %s: %s", seed, status.Convert(err).Message())
-			if !isTransient(err) {
-				return nil, lastError
-			}
-		}
-		if delay == maxJoinRetryDelay {
-			logger.Warn("cannot join yet", "error", lastError)
-		}
-		select {
-		case <-ctx.Done():
-			return nil, lastError
-		case <-time.After(delay):
-		}
-	}
-}
-
-// isTransient reports whether a failed join may succeed later. gRPC reports a failed TLS verification
-// as unavailability, with only its text.
-func isTransient(err error) bool {
-	code := status.Code(err)
-	return code == codes.DeadlineExceeded || code == codes.Unavailable && !strings.Contains(err.Error(), auth.ErrOtherCluster.Error())
-}
-
-func requestJoin(ctx context.Context, seed, token string, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
-	connection, err := auth.DialSeed(seed, token)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, joinAttemptTimeout)
-	defer cancel()
-	membership := meridianv1.NewMembershipClient(connection)
-	if err := verifyJoin(ctx, membership, request.Binary); err != nil {
-		return nil, err
-	}
-	return membership.Join(ctx, request)
 }

@@ -47,7 +47,7 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 	if positionError == nil {
 		p.logger.Info("keeping the log position in shared memory", "position_file", p.positions.Path)
 		recorded := p.positions.GetLineage()
-		if p.isFirstStart = recorded == initLineage; recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
+		if recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
 			if p.positions.IsSuperseded() {
 				return p.recordSupersession()
 			}
@@ -88,7 +88,7 @@ func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string
 		}
 	}
 	addAddress(p.cached.Topology)
-	if p.isFirstStart || p.hasJoined {
+	if p.hasJoined {
 		return addresses
 	}
 	p.askSeeds(ctx, p.listContacts(p.cached), &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version}, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {

@@ -109,7 +109,7 @@ func (p *process) findPeers(ctx context.Context) {
 // exchangeAddresses returns once the node has the addresses and the topology of each of seeds that answers.
 func (p *process) exchangeAddresses(ctx context.Context, seeds []string) {
 	agent, request := p.core.Agent(), p.addresses.list()
-	request.TopologyVersion = agent.GetBaseVersion()
+	request.TopologyVersion = agent.State().Version
 	p.askSeeds(ctx, seeds, request, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
 		p.addresses.merge(response)
 		merged := make(chan struct{})
@@ -139,7 +139,7 @@ func (p *process) askSeeds(ctx context.Context, seeds []string, request *meridia
 }
 
 func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
-	connection, err := auth.DialSeed(seed, p.rendezvousToken)
+	connection, err := auth.DialFormation(seed, p.rendezvousToken, p.authority.FormationID)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,8 +63,12 @@ type process struct {
 	positions *replica.SharedPositionStore
 	// cached is the topology that the node's files held at the start.
 	cached topology.State
-	// isFirstStart is set if no other process can have run from the directory since Init, and hasJoined if this one has joined.
-	isFirstStart, hasJoined bool
+	// incarnation is that of topology.Options.
+	incarnation uint64
+	// hasJoined is set if this process has joined or formed the cluster, so that no other can have run as its node.
+	hasJoined bool
+	// refusedFormations holds the IDs that identifyPeer has logged.
+	refusedFormations sync.Map
 	// startTime is the MonotonicTime of runtime at which the node began to exchange frames.
 	startTime time.Duration
 	// rendezvousToken is a join token for calls to other nodes.
@@ -96,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("lock data directory %s, which another node may be using: %w", config.DataDirectory, err)
 	}
 	defer lock.Close()
-	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1)}
+	p := &process{config: config, logger: config.Logger, location: location, incarnation: rand.Uint64() | 1, failures: make(chan error, 1)}
 	if p.archiver, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
 		return err
 	}
@@ -132,11 +138,20 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 		return err
 	}
 	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
-	p.cached, _ = topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
 	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
 	if p.rendezvousToken, _, err = issueJoinToken(p.authority, 0); err != nil {
 		return err
 	}
+	if p.needsFormation() {
+		if err := p.formCluster(ctx); err != nil {
+			return err
+		}
+	}
+	if err := os.RemoveAll(filepath.Join(p.config.DataDirectory, joinNonceFileName)); err != nil {
+		return err
+	}
+	p.cached, _ = topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
+	p.authority.FormationID = p.cached.GetFormationID()
 	return p.config.keepDeclaredLocation(p.location, p.cached.FindNode(p.identity.Node).GetLocation())
 }
 
@@ -166,7 +181,7 @@ func (p *process) join(ctx context.Context) error {
 			return err
 		}
 	}
-	if p.identity, err = joinCluster(ctx, seeds, token, p.location, p.logger); err != nil {
+	if p.identity, err = p.joinCluster(ctx, seeds, token); err != nil {
 		return err
 	}
 	p.hasJoined = true
@@ -191,7 +206,7 @@ func (p *process) start(ctx context.Context) error {
 	}
 	transportOptions := transport.Options{
 		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
-		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
+		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: p.identifyPeer, Logger: p.logger,
 	}
 	p.runtime = platform.NewSystem(p.fail)
 	transportOptions.ClusterVersion, transportOptions.OnOutdated = p.runtime.ClusterVersion(), p.fail
@@ -251,7 +266,7 @@ func (p *process) openCore() (err error) {
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
-		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart, Fence: p.lineages,
+		Incarnation: p.incarnation, Fence: p.lineages,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy

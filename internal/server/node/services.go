@@ -27,7 +27,7 @@ func (p *process) openGateway(config *tls.Config) {
 	})
 	admin := &adminService{
 		queries: queries, agent: p.core.Agent(), authority: p.authority, clock: p.core.Clock(),
-		awaitTime: p.awaitTime, addresses: p.addresses, prepareFormation: p.prepareFormation,
+		awaitTime: p.awaitTime, addresses: p.addresses,
 	}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)

@@ -2,7 +2,7 @@ package node_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -25,7 +26,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // startProcess runs the binary until stop is called or the test ends.
@@ -49,11 +49,20 @@ func (c *testCluster) startProcess(arguments ...string) (_ <-chan struct{}, stop
 func (c *testCluster) resetToInit(first *localcluster.Node) {
 	c.check(first.Kill())
 	identityPath := filepath.Join(first.DataDirectory, "identity")
-	identity, err := os.ReadFile(identityPath)
+	encoded, err := topology.ReadFile(vfs.Default, identityPath)
 	c.check(err)
-	c.check(first.Wipe())
-	c.check(os.Mkdir(first.DataDirectory, 0o700))
-	c.check(os.WriteFile(identityPath, identity, 0o600))
+	identity := &meridianv1.NodeIdentity{}
+	c.check(identity.UnmarshalVT(encoded))
+	var credentials []*meridianv1.Credential
+	for _, record := range identity.Topology.Credentials {
+		credentials = append(credentials, record.Credential)
+	}
+	identity.Topology.Settings.FormationId = ""
+	unformed, err := topology.NewUnformedState(identity.Topology.Settings, credentials)
+	c.check(err)
+	identity.Topology = unformed.Topology
+	encoded, err = identity.MarshalVT()
+	c.check(errors.Join(err, first.Wipe(), os.Mkdir(first.DataDirectory, 0o700), topology.WriteFile(vfs.Default, identityPath, encoded)))
 }
 
 func (c *testCluster) reserveAddress() string {
@@ -62,23 +71,33 @@ func (c *testCluster) reserveAddress() string {
 	return address
 }
 
-// joinThrough starts a node that knows only seed, and returns the ID that it gets.
-func (c *testCluster) joinThrough(seed string) uint32 {
+// startNewNode starts a node with an empty directory on machine, and returns its client address.
+func (c *testCluster) startNewNode(machine, seeds string) (address string) {
 	added, address := &localcluster.Node{DataDirectory: c.t.TempDir()}, c.reserveAddress()
 	c.t.Cleanup(func() { c.check(added.DeletePosition()) })
-	c.startProcess("node", "--data-dir", added.DataDirectory, "--listen", address, "--peer-listen", c.reserveAddress(), "--machine", "added",
-		"--join", seed, "--join-token", filepath.Join(c.Directory(), "join-token"))
+	c.startProcess("node", "--data-dir", added.DataDirectory, "--listen", address, "--peer-listen", c.reserveAddress(), "--machine", machine,
+		"--join", seeds, "--join-token", filepath.Join(c.Directory(), "join-token"))
+	return address
+}
+
+// joinThrough starts a node that knows only seeds, and returns the ID that it gets.
+func (c *testCluster) joinThrough(seeds string) uint32 {
+	address := c.startNewNode("added", seeds)
+	nodes := c.waitForStatus(address, func(*meridianv1.ClusterStatus) bool { return true }).Nodes
+	return nodes[slices.IndexFunc(nodes, func(node *meridianv1.NodeStatus) bool { return node.Location.GetMachine() == "added" })].Id
+}
+
+// waitForStatus returns the first status of the node at address that meets condition.
+func (c *testCluster) waitForStatus(address string, condition func(*meridianv1.ClusterStatus) bool) *meridianv1.ClusterStatus {
+	c.t.Helper()
 	credentials, err := c.LoadCredentials("reader")
 	c.check(err)
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		connection, err := credentials.DialGRPC(address)
 		c.check(err)
-		clusterStatus, _ := meridianv1.NewClusterClient(connection).GetStatus(c.ctx, &meridianv1.GetStatusRequest{})
-		connection.Close()
-		for _, node := range clusterStatus.GetNodes() {
-			if node.Location.GetMachine() == "added" {
-				return node.Id
-			}
+		clusterStatus, err := meridianv1.NewClusterClient(connection).GetStatus(c.ctx, &meridianv1.GetStatusRequest{})
+		if connection.Close(); err == nil && condition(clusterStatus) {
+			return clusterStatus
 		}
 		c.check(c.ctx.Err())
 	}
@@ -86,9 +105,11 @@ func (c *testCluster) joinThrough(seed string) uint32 {
 
 func TestImageOfTheFirstNodeDoesNotCreateTheClusterAgain(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: 4, ShardCount: 1})
-	first := c.Nodes()[0]
+	first, peerAddress := c.Nodes()[0], c.waitForStatus(c.Nodes()[0].ClientAddress, (*meridianv1.ClusterStatus).GetAvailable).Nodes[0].Location.PeerAddress
 	c.resetToInit(first)
-	c.check(first.Restart())
+	// It has no seed, so the cluster must find it.
+	c.startProcess("node", "--data-dir", first.DataDirectory, "--listen", first.ClientAddress, "--peer-listen", peerAddress)
+	c.t.Cleanup(func() { c.check(first.DeletePosition()) })
 	if id := c.joinThrough(first.ClientAddress); id != 5 {
 		t.Fatalf("the new node has ID %d, expected 5", id)
 	}
@@ -147,16 +168,6 @@ func TestUnreachableImageRevokesNoCredential(t *testing.T) {
 	_, err = meridianv1.NewAdminClient(connection).CreateJoinToken(c.ctx, &meridianv1.CreateJoinTokenRequest{LifetimeSeconds: 60})
 	c.check(err)
 	expectRefusal()
-}
-
-// This is also the first start of a cluster whose first machine has rebooted since init.
-func TestKnownIssueUnreachableImageCreatesTheClusterAgain(t *testing.T) {
-	c := startCluster(t, localcluster.Options{ShardCount: 1})
-	var violation error
-	if id := c.joinThrough(c.restartImageAlone().ClientAddress); id <= 3 {
-		violation = fmt.Errorf("the new node has ID %d, like an existing one", id)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRestartedNodeCommitsNothingForARevokedCredential(t *testing.T) {

@@ -70,7 +70,11 @@ func verifyJoin(ctx context.Context, seed meridianv1.MembershipClient, binary *m
 
 // VerifyBinary implements the Membership service.
 func (s *adminService) VerifyBinary(_ context.Context, binary *meridianv1.NodeBinary) (*meridianv1.VerifyBinaryResponse, error) {
-	if err := s.agent.State().VerifyBinary(binary); err != nil {
+	return verifyBinaryOfJoin(s.agent.State(), binary)
+}
+
+func verifyBinaryOfJoin(state topology.State, binary *meridianv1.NodeBinary) (*meridianv1.VerifyBinaryResponse, error) {
+	if err := state.VerifyBinary(binary); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &meridianv1.VerifyBinaryResponse{}, nil
