@@ -74,6 +74,7 @@ func (c *Clients) Start() {
 	for _, l := range c.locations {
 		c.maintainSession(l)
 	}
+	c.probeRevocations(map[uint64]bool{})
 	maxBurstSize := 1 + c.random.IntN(10)
 	c.scheduleBurst(maxBurstSize, time.Duration(maxBurstSize+1)*20*time.Millisecond)
 }
