@@ -16,7 +16,7 @@ func (r *Registry) AppendHeader(buffer []byte, destination platform.NodeID) []by
 }
 
 // AdmitFrame implements detour.Fence. It refuses a frame of a superseded lineage, and one that is meant for a copy of this node.
-// It must not wait for the disk, so it also refuses the frames of a new lineage until that is saved.
+// It saves a new lineage in the background: see frameGate.
 func (r *Registry) AdmitFrame(source platform.NodeID, reader *codec.Reader) bool {
 	var buffer [maxHistoryLength]uint64
 	addressed, history := reader.Fixed64(), readHistory(buffer[:0], reader)
@@ -25,8 +25,8 @@ func (r *Registry) AdmitFrame(source platform.NodeID, reader *codec.Reader) bool
 	}
 	r.mutex.Lock()
 	isNew := r.mergeHistory(source, history)
-	known, isUnsaved := r.histories[source], r.unsavedNodes[source] && !r.hasSaveFailed
-	if isUnsaved {
+	known := r.histories[source]
+	if isNew {
 		r.scheduleSave(0)
 	}
 	isAddressee := addressed == 0 || slices.Contains(r.histories[r.node], addressed)
@@ -34,5 +34,5 @@ func (r *Registry) AdmitFrame(source platform.NodeID, reader *codec.Reader) bool
 	if isNew && r.OnChange != nil {
 		r.OnChange(source)
 	}
-	return isAddressee && !isUnsaved && known[len(known)-1] == history[len(history)-1]
+	return isAddressee && known[len(known)-1] == history[len(history)-1]
 }

@@ -3,7 +3,7 @@
 // A lineage is a series of processes of which each began with everything that the one before had synced. A node
 // starts a new one whenever its position file does not vouch for its disk: after a reboot, and in a copy of its
 // directory. Its replicas are then suspect, and recover through their peers. Each peer durably notes the new
-// lineage before it exchanges a frame with it, and refuses the earlier ones for ever. The original of a copy
+// lineage before its replicas send another frame, and refuses the earlier ones for ever. The original of a copy
 // therefore cannot vote or acknowledge beside it, or come back later without what the copy has promised.
 package lineage
 
@@ -48,8 +48,6 @@ type Registry struct {
 	// OnChange, if set before the first concurrent use, is called by AdmitFrame when a peer has a new lineage.
 	OnChange func(peer platform.NodeID)
 
-	files   vfs.FS
-	path    string
 	node    platform.NodeID
 	runtime platform.Runtime
 	// queue runs the writes for which no caller waits.
@@ -57,6 +55,9 @@ type Registry struct {
 	logger *slog.Logger
 	// saveMutex is held during a write of the file, and is acquired before mutex.
 	saveMutex sync.Mutex
+	file      slotFile
+	// gate is closed from a change of a peer's history until the file has it.
+	gate frameGate
 
 	// version counts the supersessions that this process has learned. It changes under mutex.
 	version atomic.Uint64
@@ -76,11 +77,11 @@ type Registry struct {
 // Open reads the registry of node from path. If the file is missing or damaged, the registry is empty.
 func Open(files vfs.FS, path string, node platform.NodeID, runtime platform.Runtime, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{
-		files: files, path: path, node: node, runtime: runtime, queue: runtime.NewQueue("lineages"), logger: logger,
+		file: slotFile{files: files, path: path}, node: node, runtime: runtime, queue: runtime.NewQueue("lineages"), logger: logger,
 		histories: map[platform.NodeID][]uint64{}, unsavedNodes: map[platform.NodeID]bool{}, refusalTimes: map[duplicate]time.Time{},
 		versions: map[platform.NodeID]uint64{},
 	}
-	payload, err := topology.ReadFile(files, path)
+	payload, err := r.file.readPayload()
 	if errors.Is(err, platform.ErrCorrupt) {
 		logger.Warn("ignoring the recorded lineages", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +90,11 @@ func Open(files vfs.FS, path string, node platform.NodeID, runtime platform.Runt
 	if err != nil {
 		return r, nil
 	}
-	r.histories, err = decodeHistories(payload)
+	if r.histories, err = decodeHistories(payload); err == nil && r.file.slotBytes == 0 {
+		// The file of an earlier release gets its slots while the disk may still have space.
+		r.unsavedNodes[node] = true
+		r.SaveChanges()
+	}
 	return r, err
 }
 
@@ -106,13 +111,6 @@ func (r *Registry) GetCurrent(node platform.NodeID) uint64 {
 		return history[len(history)-1]
 	}
 	return 0
-}
-
-// HasPeers reports whether the node has ever admitted another.
-func (r *Registry) HasPeers() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.histories) > 1 || len(r.histories) == 1 && r.histories[r.node] == nil
 }
 
 // StartLineage gives this node a new lineage, and returns it.
@@ -151,6 +149,9 @@ func (r *Registry) setHistory(node platform.NodeID, history []uint64) (isChanged
 		return false
 	}
 	r.histories[node], r.unsavedNodes[node] = history, true
+	if node != r.node {
+		r.gate.isClosed.Store(true)
+	}
 	if node != r.node && len(history) > 1 {
 		r.versions[node] = r.version.Add(1)
 	}
@@ -172,7 +173,7 @@ func (r *Registry) scheduleSave(delay time.Duration) {
 }
 
 // SaveChanges writes the file, unless it is up to date. A failed fsync stops the node. Any other failure is repeated until
-// the write succeeds, and refuses nobody meanwhile: a node with a full disk must still reach its peers.
+// the write succeeds. No peer is refused meanwhile, but the frames of the replicas wait if a peer's lineage is not saved.
 func (r *Registry) SaveChanges() {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
@@ -182,21 +183,28 @@ func (r *Registry) SaveChanges() {
 	if !isUnsaved {
 		return
 	}
-	err := topology.WriteFile(r.files, r.path, encodeHistories(histories))
+	err := r.file.writePayload(encodeHistories(histories))
 	if errors.Is(err, topology.ErrSyncFailed) {
 		r.runtime.Fatal(fmt.Errorf("record the lineages: %w", err))
 		return
 	}
+	r.recordSaveResult(histories, err)
+	r.gate.sendHeldFrames()
+}
+
+// recordSaveResult takes the result of a write of histories.
+func (r *Registry) recordSaveResult(histories map[platform.NodeID][]uint64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil && !r.hasSaveFailed {
-		r.logger.Warn("cannot record the lineages", "path", r.path, "error", err)
+		r.logger.Warn("cannot record the lineages; this node's replicas send nothing while a peer's is missing", "path", r.file.path, "error", err)
 	}
 	if r.hasSaveFailed = err != nil; r.hasSaveFailed {
 		r.scheduleSave(saveRetryDelay)
 		return
 	}
 	maps.DeleteFunc(r.unsavedNodes, func(id platform.NodeID, _ bool) bool { return slices.Equal(r.histories[id], histories[id]) })
+	r.gate.isClosed.Store(len(r.unsavedNodes) > 1 || len(r.unsavedNodes) == 1 && !r.unsavedNodes[r.node])
 }
 
 // ReportDuplicate implements transport.Lineages.

@@ -25,7 +25,8 @@ const (
 // ErrSyncFailed is wrapped by the error of a WriteFile whose fsync failed, other than for lack of space. The node must stop.
 var ErrSyncFailed = errors.New("fsync failed")
 
-func syncFile(file vfs.File) error {
+// SyncFile syncs file. Its error wraps ErrSyncFailed, unless the disk is full.
+func SyncFile(file vfs.File) error {
 	err := file.Sync()
 	if err != nil && !wal.IsDiskFull(err) {
 		return fmt.Errorf("%w: %w", ErrSyncFailed, err)
@@ -36,13 +37,17 @@ func syncFile(file vfs.File) error {
 // WriteFile atomically and durably replaces the file at path with payload, a format version and a checksum.
 func WriteFile(fs vfs.FS, path string, payload []byte) error {
 	content := append(append([]byte(fileMagic), fileFormatVersion), payload...)
-	content = binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
+	return ReplaceFile(fs, path, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content)))
+}
+
+// ReplaceFile atomically and durably replaces the file at path with content.
+func ReplaceFile(fs vfs.FS, path string, content []byte) error {
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if _, err = file.Write(content); err == nil {
-		err = syncFile(file)
+		err = SyncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = fs.Rename(path+".new", path)
@@ -54,7 +59,7 @@ func WriteFile(fs vfs.FS, path string, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncFile(directory), directory.Close())
+	return errors.Join(SyncFile(directory), directory.Close())
 }
 
 // ReadFile returns the payload that WriteFile stored. An error for damage wraps platform.ErrCorrupt.

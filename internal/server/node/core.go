@@ -73,7 +73,7 @@ type CoreOptions struct {
 	Fence detour.Fence
 	// LogMirror is that of replica.HostOptions.
 	LogMirror *replica.LogMirror
-	// WrapNetwork lets a test observe the frames before they take a detour.
+	// WrapNetwork, if set, holds back or observes the frames before they take a detour.
 	WrapNetwork func(platform.Network) platform.Network
 	// WrapOpenMachine lets a test observe the machines.
 	WrapOpenMachine func(replica.OpenMachine) replica.OpenMachine

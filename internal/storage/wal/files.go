@@ -47,12 +47,12 @@ func CreateDirectory(files vfs.FS, directory string) error {
 // that in place of the system call.
 type PageEvicter interface{ EvictCachedPages() error }
 
-// readDurableFile returns the content that path will have after a power loss, in buffer if that is large enough.
+// ReadDurableFile returns the content that path will have after a power loss, in buffer if that is large enough.
 //
-// A killed process may have left a frame unsynced, so the file is synced. A process whose sync failed leaves worse: Linux marks
-// those pages clean, so that reads return them and every later sync succeeds without writing them. They are evicted. Writing the last
-// frame again would be no remedy, because a power loss could then tear a frame that was acknowledged.
-func readDurableFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
+// A killed process may have left a write unsynced, so the file is synced. A process whose sync failed leaves worse: Linux marks
+// those pages clean, so that reads return them and every later sync succeeds without writing them. They are evicted. Writing the log's
+// last frame again would be no remedy, because a power loss could then tear a frame that was acknowledged.
+func ReadDurableFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
 	file, err := files.Open(path)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (l *Log) recover() error {
 			// Whole segments without a frame precede this one, so it is a spare unless it starts with a frame.
 			data, err = readFile(files, path, data, sectorBytes)
 		} else {
-			data, err = readDurableFile(files, path, data)
+			data, err = ReadDurableFile(files, path, data)
 		}
 		if err != nil {
 			return err
