@@ -22,7 +22,9 @@ type instance struct {
 	miner, buyer client.Party
 	// pendingCount counts the actions and tasks without a result.
 	pendingCount int
-	err          error
+	// isAwaitingSale keeps this example running until its notification. A real game waits for none.
+	isAwaitingSale bool
+	err            error
 }
 
 func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts bool, output io.Writer) error {
@@ -37,6 +39,7 @@ func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts 
 		return err
 	}
 	game.startMining()
+	game.startMarketSale()
 	game.startCombat()
 	if hasSharedAccounts {
 		game.startRepair()
@@ -46,7 +49,7 @@ func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts 
 	}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for game.err == nil && game.pendingCount > 0 {
+	for game.err == nil && (game.pendingCount > 0 || game.isAwaitingSale) {
 		game.callbacks.RunCallbacks()
 		ledger.Flush() // One write for the whole tick. Nothing in the tick blocks.
 		<-ticker.C
@@ -61,6 +64,10 @@ func (g *instance) logIn(ctx context.Context) (err error) {
 		Location:    location,
 		OnLeaseLost: func(lease *meridianv1.Lease) { stopGame(fmt.Errorf("lost the lease of account %d", lease.Account)) },
 		OnRevoked:   stopGame,
+		OnNotification: func(notification *meridianv1.Notification) {
+			g.callbacks.Post(func() { g.showNotification(notification) })
+		},
+		OnGap: func(gap client.Gap) { g.callbacks.Post(func() { g.reloadPlayers(ctx, gap) }) },
 	})
 	if err != nil {
 		return err
@@ -75,7 +82,7 @@ func (g *instance) logIn(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return nil
+	return g.showEarlierSales(ctx, minerAccount)
 }
 
 // submitAction calls onCommit in a later tick, once the action is durable. Only then may the game show it.

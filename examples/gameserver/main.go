@@ -1,5 +1,5 @@
-// Command gameserver is a small simulation instance. It checks two players out, mines and sells ore, and
-// destroys a ship. With the credentials of a service, which the game's back office would hold, it also pays for a
+// Command gameserver is a small simulation instance. It checks two players out, mines ore, trades it, learns of a
+// sale on the market, and destroys a ship. With the credentials of a service, which the game's back office would hold, it also pays for a
 // repair from a corporation's wallet, runs three contracts and a chargeback.
 //
 //	go run ./examples/gameserver PATH_OF_INSTANCE_CREDENTIALS [PATH_OF_SERVICE_CREDENTIALS]

@@ -18,6 +18,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
@@ -42,8 +43,8 @@ type Options struct {
 	Cluster routing.Submitter
 	Runtime platform.Runtime
 	Queries Queries
-	// Notifications, if set, serves the subscriptions.
-	Notifications Subscriber
+	// Notifications, if set, serves the subscriptions. The gateway closes it.
+	Notifications *notification.Hub
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
 	GetRoutes func(knownDigest uint64) []byte
 	Verifier  *auth.Verifier
@@ -129,6 +130,9 @@ func New(options Options) *Gateway {
 	g.initializeHTTP()
 	g.startEventLoops()
 	context.AfterFunc(g.lifetime, g.queries.close)
+	if options.Notifications != nil {
+		context.AfterFunc(g.lifetime, options.Notifications.Close)
+	}
 	return g
 }
 

@@ -7,18 +7,12 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // notificationLinger is how long a notification waits for a response with which it can share a write. An active
 // instance gets responses in each tick. journal/notifications.md compares other values.
 const notificationLinger = 40 * time.Millisecond
-
-// Subscriber starts subscriptions. notification.Hub implements it.
-type Subscriber interface {
-	Subscribe(stream notification.Stream, token uint64, session command.Session, resumeTimestamp int64)
-}
 
 // pushedOutput is the part of an exchange that holds unwritten elements of ResponseBatch.notifications. They are apart
 // from the responses, so that they change nothing about when those are written.
@@ -30,7 +24,7 @@ type pushedOutput struct {
 	isDedicated bool
 }
 
-// startSubscription passes an admitted request to the Subscriber, which answers it through RespondToSubscribe.
+// startSubscription passes an admitted request to the hub, which answers it through RespondToSubscribe.
 func (e *exchange) startSubscription(request *meridianv1.Subscribe, token uint64) {
 	session := command.Session{Location: request.GetSession().GetLocation(), Incarnation: request.GetSession().GetIncarnation()}
 	var failure *meridianv1.Error

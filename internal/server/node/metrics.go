@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
@@ -26,6 +27,7 @@ type metricsCollector struct {
 	scrubber *scrub.Scrubber
 	archiver *archive.Archiver
 	gateway  *gateway.Gateway
+	hub      *notification.Hub
 }
 
 func (c *metricsCollector) newHandler() http.Handler {
@@ -98,6 +100,10 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addFlag("isolated", "1 while the node is cut off from the majority of every shard or loses packets on most links, and sends its clients away.", c.core.IsIsolated())
 	writer.addCounter("peer_sent_bytes_total", "Bytes sent to other nodes.", usage.BytesSentTotal)
 	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))
+	notifications := c.hub.GetCounters()
+	writer.addGauge("subscriptions", "Subscriptions to notifications on this node.", float64(notifications.SubscriptionCount))
+	writer.addCounter("notifications_total", "Notifications sent to clients.", notifications.NotificationCount)
+	writer.addCounter("notification_gaps_total", "Batches that told a client to read accounts again.", notifications.GapCount)
 	writer.addCounter("requests_total", "Attempts received from clients.", uint64(stats.RequestCount))
 	writer.addCounter("requests_overloaded_total", "Attempts refused with CODE_OVERLOADED.", uint64(stats.OverloadedCount))
 	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.",

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/audit"
@@ -19,8 +20,9 @@ func (p *process) openGateway(config *tls.Config) {
 	cluster := gatedCluster{p.core.Router(), p.core.Agent()}
 	queries := query.NewService(cluster, p.runtime)
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
+	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: cluster, Runtime: p.runtime, Queries: queries,
+		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
@@ -36,7 +38,7 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterAdminServer(operators, admin)
 	meridianv1.RegisterBackupsServer(operators, newGatedBackups(p.core))
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
-	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway}
+	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, hub: hub}
 	p.served.Store(metrics)
 	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
 	// The console's files hold no data. Its pages call the API with the viewer's own token.
