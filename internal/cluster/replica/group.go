@@ -148,12 +148,10 @@ func (g *group) handleMessage(m *message) {
 	}
 	isHeartbeat := m.kind == messageRaft && m.raft.GetType() == raftpb.MsgHeartbeat
 	switch {
-	case g.interceptVoterMessage(m):
 	case g.pendingWriteCount > maxPendingWriteCount && !isHeartbeat && !g.isLeader():
 	case m.kind == messageProbe:
 		g.handleProbe(m)
 	case m.kind == messageProbeReply:
-		g.confirmLearner(m)
 		g.handleProbeReply(m)
 	case m.kind == messageMembershipQuery:
 		g.handleMembershipQuery(m)
@@ -338,9 +336,6 @@ func (g *group) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (g *group) sendRaftMessage(m *raftpb.Message) {
-	if g.withholdFromLearner(m) {
-		return
-	}
 	var note annotation
 	switch m.GetType() {
 	case raftpb.MsgApp:

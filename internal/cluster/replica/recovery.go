@@ -73,7 +73,6 @@ func (g *group) startRecovery() {
 	g.recovery = &recoveryState{nonce: g.host.runtime.Random()}
 	// The committed entries in the log may change the configuration.
 	g.processReady()
-	g.commitChangeOfSoleVoter()
 	g.recovery.configuration = g.getKnownConfiguration()
 	g.advanceRecovery()
 }
@@ -172,10 +171,6 @@ func (g *group) handleProbe(m *message) {
 // sendProbeReply is called once the log that reply reports is durable, and thus in g.log.
 func (g *group) sendProbeReply(reply message) {
 	reply.configuration = g.getKnownConfiguration().addJoiningVoters(g.listDirectPromotions())
-	if g.mayBeEarlyImage() {
-		// No commit has depended on a learner, and a voter must not take its floor from a second history.
-		reply.entry, reply.committedTerm, reply.isTrusted, reply.configuration = g.floor, 0, false, g.initial
-	}
 	g.sendMessage(reply)
 }
 

@@ -22,8 +22,6 @@ type member struct {
 	id ID
 	memberProgress
 	upload *upload
-	// isConfirmedLearner says that the member knows no voter but the local replica: see sole_voter.go.
-	isConfirmedLearner bool
 	// queuedAppendCount counts the member's appends on the host's entryQueue.
 	queuedAppendCount atomic.Int32
 }
