@@ -10,9 +10,14 @@ import (
 )
 
 const (
-	clockOperatorInterval = 2 * time.Second
-	maxJumpOffset         = 2 * time.Hour
-	maxWrongOffset        = 20 * 365 * 24 * time.Hour
+	clockOperatorInterval     = 2 * time.Second
+	maxJumpOffset             = 2 * time.Hour
+	maxWrongOffset            = 20 * 365 * 24 * time.Hour
+	commonJumpProbability     = 0.2
+	undecidedStartProbability = 0.1
+	// undecidedStartDelay covers the restarts, clusterclock.StartDelay and the elections.
+	undecidedStartDelay = 6 * time.Second
+	undecidedProbeCount = 10
 	// majorityWrongProbability is the chance that wrongClock may hit a node although a minority is wrong already.
 	majorityWrongProbability = 0.05
 )
@@ -25,9 +30,16 @@ func (n *node) setClockOffset(offset time.Duration) {
 	n.minClockOffset, n.maxClockOffset = min(n.minClockOffset, offset), max(n.maxClockOffset, offset)
 }
 
+// jumpClock steps the clock of n, or sometimes all clocks, as their common time source would.
 func (f *faultInjector) jumpClock(n *node) {
-	limit := drawElement(f.random, 50*time.Millisecond, 5*time.Second, maxJumpOffset)
-	n.setClockOffset(n.ClockOffset() + f.DrawDuration(-limit, limit))
+	limit, nodes := drawElement(f.random, 50*time.Millisecond, 5*time.Second, maxJumpOffset), []*node{n}
+	if f.DrawChance(commonJumpProbability) {
+		nodes = f.nodes
+	}
+	step := f.DrawDuration(-limit, limit)
+	for _, stepped := range nodes {
+		stepped.setClockOffset(stepped.ClockOffset() + step)
+	}
 }
 
 // setWrongClock sets a clock years ahead or behind, for a moment or for the rest of the run.
@@ -93,6 +105,7 @@ func (l *ledgerSystem) checkTimestamps() {
 			l.fail("call %d has a timestamp %v after the true time, expected at most %v", event.CallId, time.Duration(timestamp-event.Time), maxOffset)
 		}
 	}
+	l.checkExpireTimes()
 	for _, record := range l.feed.records {
 		if offset := time.Duration(record.Timestamp - l.WallTime()); offset < minOffset-l.Now() || offset > maxOffset {
 			l.fail("transaction %d has a timestamp %v from the end of the run, expected %v to %v", record.TransactionId, offset, minOffset-l.Now(), maxOffset)
@@ -113,4 +126,47 @@ func (l *ledgerSystem) scheduleClockOperator() {
 		}
 		l.scheduleClockOperator()
 	})
+}
+
+// checkExpireTimes checks that no read shows an order that had expired, in true time, when the read was sent.
+func (l *ledgerSystem) checkExpireTimes() {
+	minOffset, _ := l.getPermittedOffsets()
+	sendTimes := map[uint64]int64{}
+	for _, event := range l.clients.Events() {
+		if event.Request != nil {
+			sendTimes[event.CallId] = event.Time
+		}
+		for _, order := range event.Response.GetRead().GetBook().GetOrders() {
+			if age := time.Duration(sendTimes[event.CallId] - order.ExpireTime); order.ExpireTime != 0 && age > -minOffset {
+				l.fail("call %d shows order %d, which had expired %v earlier in true time", event.CallId, order.Id, age)
+			}
+		}
+	}
+}
+
+// runUndecidedStart restarts all nodes, of which one is cut off and a minority has a wrong clock. In a small cluster
+// the others then cannot determine the time. Actions without a deadline must commit all the same.
+func (l *ledgerSystem) runUndecidedStart() {
+	if l.RunUntil(l.hasFailed, faultAftermath) || !l.waitUntil("the cluster is healthy before an undecided start", l.isHealthy) {
+		return
+	}
+	nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !l.isMember(n) })
+	l.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	l.logger.Warn("inject an undecided start", "cut_node", nodes[0].ID())
+	l.counts["undecided start"]++
+	for _, n := range l.nodes {
+		n.Kill()
+	}
+	offset := drawElement(l.random, -maxJumpOffset, maxJumpOffset)
+	for _, n := range nodes[1:][:l.replicaCount/2] {
+		n.setClockOffset(offset)
+	}
+	l.Partition(nodes[0].ID())
+	l.RunUntil(l.hasFailed, undecidedStartDelay)
+	for probeCount := 0; probeCount < undecidedProbeCount && !l.RunUntil(l.hasFailed, probeInterval); probeCount++ {
+		l.startProbe(drawElement(l.random, nodes[1:]...), "undecided start")
+	}
+	l.RunUntil(l.hasFailed, maxCutWait)
+	l.Heal()
+	l.waitUntil("the cluster is healthy after an undecided start", l.isHealthy)
 }

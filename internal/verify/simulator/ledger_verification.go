@@ -17,6 +17,8 @@ import (
 func (l *ledgerSystem) verify() {
 	if l.DrawChance(lastingCutProbability) {
 		l.runLastingCut()
+	} else if l.DrawChance(undecidedStartProbability) {
+		l.runUndecidedStart()
 	}
 	l.isVerifying = true
 	l.clients.Stop()
