@@ -19,7 +19,7 @@ import (
 // Format versions of the row at manifestKey. clusterversion.Formats.Checkpoint has the one to write.
 const (
 	minManifestFormatVersion = 2
-	// entryManifestVersion is the first with entryVersion.
+	// entryManifestVersion is the first with entryVersion and digest.
 	entryManifestVersion = 4
 )
 
@@ -33,6 +33,7 @@ type manifest struct {
 	appliedIndex uint64
 	historyState []byte
 	lifecycle    lifecycle
+	digest       digestChain
 	// entryVersion is the highest version of an entry in the state, or 0.
 	entryVersion byte
 	// version is the format of the manifest. One before that of clusterversion.Oldest is written as that.
@@ -43,7 +44,7 @@ func (m *manifest) encode() []byte {
 	version := max(m.version, clusterversion.Oldest.Formats().Checkpoint)
 	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, version), m.appliedIndex), m.host.Index)
 	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
-	return convertSyntheticManifest(append(m.lifecycle.appendTo(encoded), m.entryVersion))
+	return convertSyntheticManifest(m.digest.appendTo(append(m.lifecycle.appendTo(encoded), m.entryVersion)))
 }
 
 func convertSyntheticManifest(encoded []byte) []byte {
@@ -64,7 +65,7 @@ func readManifest(stored rows.Reader) (manifest, error) {
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
 	m.version, m.lifecycle = version, readLifecycle(&reader, version)
 	if version >= entryManifestVersion {
-		m.entryVersion = reader.Byte()
+		m.entryVersion, m.digest = reader.Byte(), readDigestChain(&reader)
 	}
 	if err := reader.Err(); err != nil {
 		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
@@ -152,7 +153,7 @@ func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)
 
 // cutCheckpoint fixes the content of a checkpoint, which the caller passes to writeCheckpointRows.
 func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) *activeCheckpoint {
-	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
+	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle, digest: s.digests.chain}, batch: store.NewBatch(), done: done}
 	active.manifest.version, active.manifest.entryVersion = s.version.getWritten().Formats().Checkpoint, byte(s.version.entryVersion.Load())
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
@@ -259,7 +260,7 @@ func (s *Server) limitMemory() {
 	}
 }
 
-// ExportCheckpoint implements replica.Machine. It verifies the files, because another replica will copy them.
+// ExportCheckpoint implements replica.Machine. It verifies the files and confirms the state, because another replica will copy them.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
 	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
 		historyState := s.checkpoints.durable.historyState
@@ -267,7 +268,11 @@ func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint
 			if err == nil {
 				err = s.verifyExport(directory, historyState)
 			}
-			done(checkpoint, err)
+			if err != nil {
+				done(checkpoint, err)
+				return
+			}
+			s.confirmState(func(err error) { done(checkpoint, err) })
 		})
 	}
 }

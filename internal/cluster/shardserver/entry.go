@@ -53,6 +53,8 @@ const (
 	inputLatestTime inputType = 20
 	// inputArchiveManifest holds an encoded history.ArchiveManifest that a replica proposes.
 	inputArchiveManifest inputType = 21
+	// inputDigest holds digestFlags.
+	inputDigest inputType = 22
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -74,6 +76,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputCheckpoint:       payloadNumber,
 	inputGraceTick:        payloadNumber,
 	inputPing:             payloadNumber,
+	inputDigest:           payloadNumber,
 	inputArchiveManifest:  payloadBytes,
 	inputLatestTime:       payloadNumber,
 	inputRevokeCredential: payloadNumber,
@@ -121,6 +124,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)
+	s.beginEntryDigest()
 	if wallTime := int64(reader.Fixed64()); s.lifecycle.isRestored {
 		s.beginRestoredEntry(version, wallTime)
 	} else {
@@ -143,9 +147,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	}
 	s.shard.EndEntry()
 	s.collectNotifications()
-	if s.digester != nil {
-		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
-	}
+	s.finishEntryDigest()
 	if s.leadership != 0 {
 		s.sendReturnPaths()
 		s.transmitter.Flush()
@@ -225,6 +227,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputRevokeCredential:
 		s.shard.RevokeCredential(reader.Uint())
 		s.publishRevocations()
+	case inputDigest:
+		s.digests.flags |= digestFlags(reader.Uint())
 	case inputElection:
 		reader.Uint()
 		s.shard.ApplyElection()

@@ -19,6 +19,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -69,7 +70,9 @@ type Options struct {
 	OnSplit func(child Child, done func())
 	// Revocations, if set, is the node's list of revoked credentials.
 	Revocations RevocationList
-	// OnApplied, if set, receives after each entry a hash of the history records that it made and of
+	// BuildID is the result of digest.ComputeBuildID.
+	BuildID uint64
+	// OnApplied, if set, receives after each entry a hash of what it adds to the digest, of its history records and of
 	// the shard's protocol state. It must be equal on all replicas. It is too slow for production.
 	OnApplied func(shard command.ShardID, index, digest uint64)
 }
@@ -108,6 +111,7 @@ type Server struct {
 	history          *history.Log
 	shard            *shard.Shard
 	proposer         *proposer
+	digests          digestState
 	digester         *digester
 	memoryLimitBytes int64
 	memoryClaim      memoryClaim
@@ -188,6 +192,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	}
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
 	s.version.entryVersion.Store(uint32(s.checkpoints.durable.entryVersion))
+	s.digests.open(&s.checkpoints.durable, options.BuildID)
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
 	s.queries.publisher.SetSource(s.shard)
 	s.publishRevocations()
@@ -275,10 +280,14 @@ func (s *Server) fail(err error) {
 }
 
 // recoverFailedRead is deferred by each task that reads storage. A failed read calls fail and then
-// panics, to unwind a state machine that has no error paths. Any other panic goes on.
+// panics, to unwind a state machine that has no error paths. So does one that finds rows.MemoryDamage, without
+// the call. Any other panic goes on.
 func (s *Server) recoverFailedRead() {
-	if s.failed.Load() {
-		_ = recover()
+	value := recover()
+	if damage, isDamage := value.(rows.MemoryDamage); isDamage {
+		s.fail(fmt.Errorf("%w: %w: %w", platform.ErrCorrupt, replica.ErrDamagedState, damage))
+	} else if value != nil && !s.failed.Load() {
+		panic(value)
 	}
 }
 

@@ -51,6 +51,7 @@ func (s *Server) runTick() {
 		if s.shard.AreRenewalsDelayed() {
 			kind = inputGraceTick
 		}
+		s.logDigestInput(now)
 		s.proposer.addControlInput(kind, uint64(elapsed.Milliseconds()))
 		s.pingLeaderlessShards()
 	} else if !s.ticks.inFlight {
