@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -58,6 +59,7 @@ type ledgerSystem struct {
 type gateway struct {
 	core  *ledgernode.Core
 	queue platform.Queue
+	hub   *notification.Hub
 }
 
 type appliedEntry struct {
@@ -109,6 +111,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
+	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
 		if process.IsAlive() {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
@@ -130,7 +133,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	if err != nil {
 		return err
 	}
-	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
+	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway"), notification.NewHub(core.Router(), process)}
 	l.scheduleScrub(n, core)
 	return nil
 }
@@ -158,7 +161,7 @@ func (l *ledgerSystem) checkStateDigest(n *node, entry appliedEntry, digest uint
 
 func (l *ledgerSystem) startClients() {
 	l.clients = traffic.New(traffic.Options{
-		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
+		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Subscribe: l.subscribeStream, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
 	l.scheduleClockOperator()
@@ -207,6 +210,16 @@ func (l *ledgerSystem) sendCallThrough(n *node, call routing.Call, timeout time.
 		call.Deadline = process.MonotonicTime() + timeout
 		entrance.core.Router().Submit([]routing.Call{call})
 	})
+}
+
+// subscribeStream passes stream to the hub of a random node, as that node's gateway would.
+func (l *ledgerSystem) subscribeStream(stream notification.Stream, session command.Session, resumeTimestamp int64) (isAlive func() bool) {
+	n := drawElement(l.random, l.nodes...)
+	if n.host == nil {
+		return func() bool { return false }
+	}
+	l.gateways[n.ID()].hub.Subscribe(stream, 0, session, resumeTimestamp)
+	return n.Process().IsAlive
 }
 
 // processSink drops the replies that a process delivers after it has stopped.

@@ -117,6 +117,7 @@ func (a *attempt) finish(response *meridianv1.Response) {
 	c.events = append(c.events, &meridianv1.ClientEvent{CallId: a.callID, Time: c.Environment.WallTime(), Response: response, AttemptCount: 1})
 	c.Logger.Debug("response", "call", a.callID, "response", response)
 	c.Environment.AddToDigest(uint64(response.Timestamp))
+	c.lastTimestamp = max(c.lastTimestamp, response.Timestamp)
 	if code := response.GetError().GetCode(); code == meridianv1.Code_CODE_OK {
 		c.Counts["ok "+a.name]++
 	} else {

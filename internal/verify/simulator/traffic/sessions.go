@@ -58,6 +58,7 @@ func (c *Clients) openSession(l *location) {
 		}
 		if session := response.GetSession().GetSession(); session.GetIncarnation() > l.session.GetIncarnation() {
 			l.session, l.isLive = session, true
+			c.startSubscriber(session)
 		}
 	}
 	c.sendWithRetries(request, 1, learnSession)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
@@ -21,6 +22,8 @@ type Options struct {
 	Send func(call routing.Call, timeout time.Duration)
 	// Query answers a request that package query serves. It may never call done.
 	Query func(request *meridianv1.Request, done func(*meridianv1.Response))
+	// Subscribe passes stream to some node, whose process isAlive reports on.
+	Subscribe func(stream notification.Stream, session command.Session, resumeTimestamp int64) (isAlive func() bool)
 	// Fail reports a violation.
 	Fail   func(format string, arguments ...any)
 	Logger *slog.Logger
@@ -42,6 +45,11 @@ type Clients struct {
 	generators     []generator
 	totalWeight    int
 	isStopped      bool
+	// isSubscribing gives each session a subscriber.
+	isSubscribing bool
+	subscribers   []*subscriber
+	// lastTimestamp is the highest of any response.
+	lastTimestamp int64
 
 	events       []*meridianv1.ClientEvent
 	actions      []*action
@@ -51,7 +59,7 @@ type Clients struct {
 // New returns clients with a population and a mix of requests drawn from the environment's seed.
 func New(options Options) *Clients {
 	c := &Clients{Options: options, random: options.Environment.Random()}
-	c.hasHugeAmounts = c.drawChance(0.15)
+	c.hasHugeAmounts, c.isSubscribing = c.drawChance(0.15), options.Subscribe != nil && c.drawChance(0.7)
 	firstID := c.random.Uint64N(1000) + 1
 	for index := range uint64(3 + c.random.IntN(8)) {
 		c.accounts = append(c.accounts, &account{id: firstID + index})
