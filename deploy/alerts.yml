@@ -32,6 +32,15 @@ groups:
         expr: increase(meridian_scrub_damaged_files_total[1d]) > 0 or meridian_group_damaged == 1
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} has damaged a file."}
+      - alert: MeridianDamagedMemory
+        expr: increase(meridian_damaged_states_total[1d]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A replica on {{ $labels.instance }} had damaged state in memory. Check that machine, and run the audit."}
+      - alert: MeridianReplicasDisagree
+        expr: meridian_group_digests_disputed == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The replicas of shard {{ $labels.group }} have different digests, and none has a majority."}
       - alert: MeridianClockOffset
         expr: abs(meridian_clock_offset_seconds) > 0.5
         for: 1m

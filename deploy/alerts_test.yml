@@ -11,6 +11,8 @@ tests:
       - {series: 'meridian_group_is_leader{instance="b", group="1"}', values: 0x80}
       - {series: 'meridian_group_awaits_probes{instance="a", group="1"}', values: 0x80}
       - {series: 'meridian_group_damaged{instance="a", group="1"}', values: 0x80}
+      - {series: 'meridian_group_digests_disputed{instance="a", group="1"}', values: 0x80}
+      - {series: 'meridian_damaged_states_total{instance="a"}', values: 0x80}
       - {series: 'meridian_clock_offset_seconds{instance="a"}', values: -0.1x80}
       - {series: 'meridian_cluster_time_unknown{instance="a"}', values: 1 0x79}
       - {series: 'meridian_cluster_time_uncertainty_seconds{instance="a"}', values: 0 4 2.5 1 0x76}
@@ -71,6 +73,8 @@ tests:
       - {series: 'meridian_group_is_leader{instance="a", group="1"}', values: 0x80}
       - {series: 'meridian_group_awaits_probes{instance="a", group="1"}', values: 1x80}
       - {series: 'meridian_group_damaged{instance="a", group="1"}', values: 1x80}
+      - {series: 'meridian_group_digests_disputed{instance="a", group="1"}', values: 1x80}
+      - {series: 'meridian_damaged_states_total{instance="a"}', values: 0x4 1x75}
       - {series: 'meridian_scrub_damaged_files_total{instance="b"}', values: 0x4 1x75}
       - {series: 'meridian_clock_offset_seconds{instance="a"}', values: -2x80}
       - {series: 'meridian_clock_offset_seconds{instance="b"}', values: 31536000x80}
@@ -94,6 +98,8 @@ tests:
           - {labels: '{alertname="MeridianShardHasNoLeader", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianReplicaSuspect", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianDamagedFile", severity="ticket"}', value: 2}
+          - {labels: '{alertname="MeridianDamagedMemory", severity="ticket"}', value: 1}
+          - {labels: '{alertname="MeridianReplicasDisagree", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianClockOffset", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianClusterTimeUnknown", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianClusterTimeUncertain", severity="page"}', value: 1}

@@ -266,8 +266,10 @@ type NodeUsage struct {
 	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
 	// The nodes that this one reaches only through a third, because the link is cut, slow or lossy.
 	DetouredPeers []uint32 `protobuf:"varint,50,rep,packed,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replicas that the process has closed because they were outvoted, or a row in memory had a wrong checksum.
+	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -494,6 +496,13 @@ func (x *NodeUsage) GetDetouredPeers() []uint32 {
 		return x.DetouredPeers
 	}
 	return nil
+}
+
+func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
+	if x != nil {
+		return x.DamagedStatesTotal
+	}
+	return 0
 }
 
 // DuplicateProcess is a process that ran from a copy of a node's data directory, or from the original after a copy took over.
@@ -1324,9 +1333,13 @@ type ReplicaReport struct {
 	// The replica of a restored shard has never had a state, because its node cannot read the backup.
 	LacksBackup bool `protobuf:"varint,17,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
 	// The cause of damaged is that the replica needs archived history, and its node has no archive.
-	LacksArchive  bool `protobuf:"varint,18,opt,name=lacks_archive,json=lacksArchive,proto3" json:"lacks_archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksArchive bool `protobuf:"varint,18,opt,name=lacks_archive,json=lacksArchive,proto3" json:"lacks_archive,omitempty"`
+	// The cause of damaged is the state in memory, and not a file.
+	DamagedMemory bool `protobuf:"varint,30,opt,name=damaged_memory,json=damagedMemory,proto3" json:"damaged_memory,omitempty"`
+	// Only from a leader: the nodes whose digests differ from its own, while no digest has a majority.
+	DisputingNodes []uint32 `protobuf:"varint,31,rep,packed,name=disputing_nodes,json=disputingNodes,proto3" json:"disputing_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1483,6 +1496,20 @@ func (x *ReplicaReport) GetLacksArchive() bool {
 		return x.LacksArchive
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetDamagedMemory() bool {
+	if x != nil {
+		return x.DamagedMemory
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetDisputingNodes() []uint32 {
+	if x != nil {
+		return x.DisputingNodes
+	}
+	return nil
 }
 
 type MemberReport struct {
@@ -2140,7 +2167,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xa6\t\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xd8\t\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2173,7 +2200,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x15pending_clock_step_ns\x18# \x01(\x03R\x12pendingClockStepNs\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
-	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\"I\n" +
+	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
+	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf9\x03\n" +
@@ -2247,7 +2275,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
-	"\bstopping\x18\x16 \x01(\bR\bstopping\"\xdf\x04\n" +
+	"\bstopping\x18\x16 \x01(\bR\bstopping\"\xaf\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2269,7 +2297,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"lacksSpace\x12)\n" +
 	"\x10leadership_index\x18\x10 \x01(\x04R\x0fleadershipIndex\x12!\n" +
 	"\flacks_backup\x18\x11 \x01(\bR\vlacksBackup\x12#\n" +
-	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\"\xd1\x01\n" +
+	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\x12%\n" +
+	"\x0edamaged_memory\x18\x1e \x01(\bR\rdamagedMemory\x12'\n" +
+	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

@@ -88,6 +88,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.TimeUncertaintyNs = m.TimeUncertaintyNs
 	r.PendingClockStepNs = m.PendingClockStepNs
 	r.ArchiveError = m.ArchiveError
+	r.DamagedStatesTotal = m.DamagedStatesTotal
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -391,6 +392,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LeadershipIndex = m.LeadershipIndex
 	r.LacksBackup = m.LacksBackup
 	r.LacksArchive = m.LacksArchive
+	r.DamagedMemory = m.DamagedMemory
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -402,6 +404,11 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedNodes = tmpContainer
+	}
+	if rhs := m.DisputingNodes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DisputingNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -804,6 +811,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DamagedStatesTotal != that.DamagedStatesTotal {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1291,6 +1301,18 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	}
 	if this.LacksArchive != that.LacksArchive {
 		return false
+	}
+	if this.DamagedMemory != that.DamagedMemory {
+		return false
+	}
+	if len(this.DisputingNodes) != len(that.DisputingNodes) {
+		return false
+	}
+	for i, vx := range this.DisputingNodes {
+		vy := that.DisputingNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1857,6 +1879,13 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DamagedStatesTotal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedStatesTotal))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.DetouredPeers) > 0 {
 		var pksize2 int
@@ -2856,6 +2885,40 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DisputingNodes) > 0 {
+		var pksize2 int
+		for _, num := range m.DisputingNodes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.DisputingNodes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.DamagedMemory {
+		i--
+		if m.DamagedMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LacksArchive {
 		i--
 		if m.LacksArchive {
@@ -2938,22 +3001,22 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x58
 	}
 	if len(m.AwaitedNodes) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.AwaitedNodes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.AwaitedNodes {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -3785,6 +3848,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.DamagedStatesTotal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedStatesTotal))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4151,6 +4217,16 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.LacksArchive {
 		n += 3
+	}
+	if m.DamagedMemory {
+		n += 3
+	}
+	if len(m.DisputingNodes) > 0 {
+		l = 0
+		for _, e := range m.DisputingNodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5487,6 +5563,25 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetouredPeers", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedStatesTotal", wireType)
+			}
+			m.DamagedStatesTotal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedStatesTotal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7878,6 +7973,102 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksArchive = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DamagedMemory = bool(v != 0)
+		case 31:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DisputingNodes = append(m.DisputingNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DisputingNodes) == 0 {
+					m.DisputingNodes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DisputingNodes = append(m.DisputingNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisputingNodes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

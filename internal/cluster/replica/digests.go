@@ -139,8 +139,8 @@ type digestTally struct {
 	DigestStatus
 	// undisputedTime is the last tick at which IsDisputed was false, or the first one.
 	undisputedTime time.Duration
-	// isDisputeReported is true once IsDisputed has lasted for disputeReportDelay.
-	isDisputeReported bool
+	// reportedReplicas has those that dispute the leader, once IsDisputed has lasted for disputeReportDelay.
+	reportedReplicas []ID
 }
 
 // sendDigests passes the machine's new digests to leader.
@@ -182,21 +182,27 @@ func (g *group) tickDigests() {
 	tally.HasWitness = slices.ContainsFunc(g.members, func(m *member) bool {
 		return m.id != g.replica && g.configuration.hasVoter(m.id) && m.isActive() && m.appliedIndex >= max(1, g.log.base.index)
 	})
-	tally.IsDisputed = false
+	g.updateDispute(tally)
+	a.digests.setStatus(tally.DigestStatus)
+}
+
+func (g *group) updateDispute(tally *digestTally) {
+	var disputing []ID
 	for _, m := range g.members {
 		if m.damageLevel == damageFailed {
 			// The state that the digests describe is lost.
 			m.digests = memberDigests{}
+		} else if m.digests.mismatchIndex > tally.ConfirmedIndex {
+			disputing = append(disputing, m.id)
 		}
-		tally.IsDisputed = tally.IsDisputed || m.digests.mismatchIndex > tally.ConfirmedIndex
 	}
-	if !tally.IsDisputed || tally.undisputedTime == 0 {
-		tally.undisputedTime, tally.isDisputeReported = g.host.now, false
-	} else if !tally.isDisputeReported && g.host.now-tally.undisputedTime >= disputeReportDelay {
-		tally.isDisputeReported = true
-		g.logger.Error("the replicas have different digests, and none has a majority; nothing is rebuilt", "confirmed_index", tally.ConfirmedIndex)
+	if tally.IsDisputed = disputing != nil; !tally.IsDisputed || tally.undisputedTime == 0 {
+		tally.undisputedTime, tally.reportedReplicas = g.host.now, nil
+	} else if g.host.now-tally.undisputedTime >= disputeReportDelay && !slices.Equal(disputing, tally.reportedReplicas) {
+		tally.reportedReplicas = disputing
+		g.logger.Error("the replicas have different digests, and none has a majority; nothing is rebuilt",
+			"members", fmt.Sprint(disputing), "confirmed_index", tally.ConfirmedIndex)
 	}
-	a.digests.setStatus(tally.DigestStatus)
 }
 
 // tallyDigest compares the digests at the index of one that the replica source has reported.

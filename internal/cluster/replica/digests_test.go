@@ -78,7 +78,7 @@ func TestDigestsWithoutAMajorityDiscardNothingAndSendNoSnapshot(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	leader, third := c.nodes[0], c.nodes[2]
 	c.reportDigests(makeDigests(1, 2)...)
-	c.waitUntil("the dispute is reported", func() bool { return leader.getStatus().IsDisputed })
+	c.waitUntil("the dispute is reported", func() bool { return slices.Equal(leader.getStatus().DisputingReplicas, []ID{InitialID(2)}) })
 	third.machines[testGroup].group.ReportCorruption(errors.New("wrong page checksum"))
 	c.RunFor(10 * time.Second)
 	c.writeValues(1)
@@ -88,7 +88,7 @@ func TestDigestsWithoutAMajorityDiscardNothingAndSendNoSnapshot(t *testing.T) {
 	// An operator takes the files of the replica that is not to be trusted.
 	c.nodes[1].machines[testGroup].group.ReportCorruption(errors.New("missing file"))
 	c.waitUntilRebuilt(third)
-	if c.waitUntilRebuilt(c.nodes[1]); leader.getStatus().IsDisputed {
+	if c.waitUntilRebuilt(c.nodes[1]); leader.getStatus().DisputingReplicas != nil {
 		t.Fatal("the dispute has outlived the state of the other replica")
 	}
 }
@@ -97,7 +97,7 @@ func TestReturningReplicaDecidesADispute(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	c.nodes[2].Kill()
 	c.reportDigests(makeDigests(1, correctValue)...)
-	c.waitUntil("the dispute is reported", func() bool { return c.nodes[0].getStatus().IsDisputed })
+	c.waitUntil("the dispute is reported", func() bool { return c.nodes[0].getStatus().DisputingReplicas != nil })
 	c.startNodes(c.nodes[2])
 	c.waitUntilReplicated(c.nodes...)
 	c.reportDigests(makeDigests(2, correctValue+1, correctValue+1)...)
@@ -113,7 +113,7 @@ func TestDigestCountsOnlyAgainstItsOwnBuild(t *testing.T) {
 		{{Value: 1, Build: 1}, {Value: 2, Build: 2}, {Value: 3, Build: 3}},
 	} {
 		c.reportDigests(digests...)
-		if c.RunFor(2 * disputeReportDelay); c.nodes[0].getStatus().IsDisputed {
+		if c.RunFor(2 * disputeReportDelay); c.nodes[0].getStatus().DisputingReplicas != nil {
 			t.Fatalf("digests %v are disputed", digests)
 		}
 		c.expectDamagedStateCounts(0, 0, 0)

@@ -85,8 +85,8 @@ type GroupStatus struct {
 	IsDamaged bool
 	// Damage is the cause of IsDamaged.
 	Damage error
-	// IsDisputed reports that the replica leads, that the replicas have different digests, and that none has a quorum.
-	IsDisputed bool
+	// DisputingReplicas lists, on the leader, the members with another digest than its own, if no digest has had a quorum for a second.
+	DisputingReplicas []ID
 	// ConfirmedIndex is DigestStatus.ConfirmedIndex.
 	ConfirmedIndex uint64
 	// LacksInitialState reports that the replica has never had a state, after ErrInitialStateUnavailable.
@@ -187,7 +187,7 @@ func (g *group) getStatus() GroupStatus {
 		}
 	}
 	if g.isLeader() {
-		status.IsDisputed, status.ConfirmedIndex = g.leading.digests.isDisputeReported, g.leading.digests.ConfirmedIndex
+		status.DisputingReplicas, status.ConfirmedIndex = g.leading.digests.reportedReplicas, g.leading.digests.ConfirmedIndex
 		status.IsServing = g.leading.leadership != 0 && status.AppliedIndex >= uint64(g.leading.leadership)
 		status.LeadershipIndex = max(uint64(g.leading.leadership), g.leading.barrierIndex)
 		status.IsChangingMembers = g.configuration.isJoint() || g.hasPendingChange()

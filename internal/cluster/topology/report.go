@@ -20,7 +20,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	status := a.host.Status()
 	report := &meridianv1.NodeReport{Incarnation: a.incarnation, Location: a.options.Location, Usage: &meridianv1.NodeUsage{
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
-		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
+		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes, DamagedStatesTotal: status.DamagedStateCount,
 	}}
 	report.Binary, report.StoredVersion, report.Stopping = DescribeBinary(a.options.Release), uint32(status.StoredVersion), a.isStopping
 	// A node that only receives replicas may write nothing to its log. A shorter stall may be the deletion of a large replica.
@@ -53,7 +53,7 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
 		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty || group.State == replica.StateFailed,
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
-		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace,
+		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace, DamagedMemory: errors.Is(group.Damage, replica.ErrDamagedState),
 		// A replica with an archive waits for it, and does not fail.
 		LacksArchive: errors.Is(group.Damage, history.ErrArchiveUnavailable), LacksBackup: group.LacksInitialState,
 	}
@@ -62,6 +62,9 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))
+	}
+	for _, disputing := range group.DisputingReplicas {
+		report.DisputingNodes = append(report.DisputingNodes, uint32(disputing.Node()))
 	}
 	if report.Leader || isPoll {
 		for _, member := range group.Members {

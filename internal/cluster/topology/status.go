@@ -271,6 +271,10 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 	if node.Usage.GetDiskFull() {
 		b.addWarning("the disk of node %d is full: free some space, or drain the node", node.Id)
 	}
+	if count := node.Usage.GetDamagedStatesTotal(); count > 0 {
+		b.addWarning("node %d has found damaged state in its memory %d time(s) since its start: "+
+			"check its machine's memory, and run `meridian audit`", node.Id, count)
+	}
 	for _, duplicate := range node.Usage.GetDuplicateProcesses() {
 		b.addWarning("a second process with the identity of node %d was refused, at %s: the node's data directory was copied; "+
 			"keep that process stopped, and give a new node an empty directory", duplicate.Node, duplicate.PeerAddress)
@@ -286,6 +290,11 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 				"if this lasts, see its log for the cause, put the backup there and restart it", node.Id, b.state.Settings.GetRestore().GetDirectory())
 		case replica.LacksArchive:
 			b.addWarning("shard %d needs archived history on node %d, which has no --archive: restart it with the cluster's --archive", replica.Group, node.Id)
+		case len(replica.DisputingNodes) > 0:
+			b.addWarning("shard %d has another digest on its leader, node %d, than on nodes %v, and none has a majority: its answers may be wrong, "+
+				"and it sends no snapshot or backup; start its other replicas, or see docs/replication.md", replica.Group, node.Id, replica.DisputingNodes)
+		case replica.DamagedMemory:
+			b.addWarning("shard %d has damaged state on node %d: that replica is rebuilt once an undamaged one leads; without one, restart the node", replica.Group, node.Id)
 		case replica.Damaged:
 			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once an undamaged one leads; check the disk", replica.Group, node.Id)
 		}

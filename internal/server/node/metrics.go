@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -51,7 +52,9 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addFlag("group_has_leader", "1 if this replica knows a leader.", group.Leader != 0)
 		writer.addFlag("group_is_leader", "1 if this replica leads.", group.Leader.Node() == c.nodeID)
 		writer.addFlag("group_awaits_probes", "1 while this replica does not vote because its disk may be old.", len(group.AwaitedProbes) > 0)
-		writer.addFlag("group_damaged", "1 while this replica has a damaged file and waits to be rebuilt.", group.IsDamaged)
+		writer.addFlag("group_damaged", "1 while this replica has a damaged file and waits to be rebuilt.", group.IsDamaged && !errors.Is(group.Damage, replica.ErrDamagedState))
+		writer.addFlag("group_digests_disputed", "1 on a leader while the replicas have different digests, and none has a majority.", group.DisputingReplicas != nil)
+		writer.addGauge("group_confirmed_index", "The last index at which a majority had this leader's digest. 0 on a follower and for the topology.", float64(group.ConfirmedIndex))
 		writer.addGauge("group_commit_index", "The index of the last log entry known to be committed.", float64(group.CommitIndex))
 		writer.addGauge("group_applied_index", "The index of the last log entry passed to the state machine.", float64(group.AppliedIndex))
 	}
@@ -91,6 +94,7 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("wal_sync_seconds", "Moving average of the time that a write takes to become durable.", host.SyncLatency.Seconds())
 	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)
 	writer.addCounter("elections_total", "Elections won, other than by a transfer of leadership.", host.ElectionCount)
+	writer.addCounter("damaged_states_total", "Replicas that were closed because they were outvoted, or a row in memory had a wrong checksum.", host.DamagedStateCount)
 	writer.addCounter("snapshots_installed_total", "Snapshots received from other replicas.", host.SnapshotsInstalled)
 	writer.addCounter("scrub_read_bytes_total", "Bytes read by the scrub.", c.scrubber.ReadBytes.Load())
 	writer.addCounter("scrub_passes_total", "Completed passes of the scrub over all tables and history files.", c.scrubber.PassCount.Load())

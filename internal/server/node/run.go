@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/base/durable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
@@ -268,6 +269,7 @@ func (p *process) openCore() (err error) {
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}
+	options.Shards.BuildID = digest.ComputeBuildID()
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy
 	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
