@@ -113,6 +113,13 @@ func (f *Formation) AddJoin(request *meridianv1.JoinRequest) (release func(), er
 	return func() { joined.callCount-- }, nil
 }
 
+// HasJoin reports whether AddJoin has accepted a call from the process of request.
+func (f *Formation) HasJoin(request *meridianv1.JoinRequest) bool {
+	return slices.ContainsFunc(f.candidates, func(other *candidate) bool {
+		return other.request.JoinKey == request.JoinKey && other.request.Incarnation == request.Incarnation
+	})
+}
+
 func (f *Formation) listRunning() []*candidate {
 	return slices.DeleteFunc(slices.Clone(f.candidates), func(c *candidate) bool { return c.callCount == 0 })
 }

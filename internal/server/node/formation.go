@@ -31,6 +31,9 @@ const (
 	formationDelay = 6 * rendezvousInterval
 	// maxSearchCount bounds the addresses at which one search looks for a formed cluster.
 	maxSearchCount = 8 * maxContactCount
+	// awaitingFormationMessage begins like the message of a complete start. A script that waits for that before it starts the next node
+	// would otherwise wait for ever.
+	awaitingFormationMessage = "node started; it waits for the nodes that form the cluster"
 )
 
 // markInitialized lets the first node in dataDirectory form the cluster without a search. The mark is in shared memory, so no
@@ -99,7 +102,7 @@ func (p *process) formCluster(ctx context.Context) error {
 	defer peerListener.Close()
 	defer n.serveClients(clientListener, certificate.NewGatewayConfig())()
 	go n.acceptPeers(ctx, peerListener, certificate.NewPeerServerConfig())
-	p.logger.Info("waiting for the nodes that form the cluster", "cluster", authority.ClusterID(), "address", p.location.ClientAddress)
+	p.logger.Info(awaitingFormationMessage, "cluster", authority.ClusterID(), "address", p.location.ClientAddress)
 	state, err := n.awaitState(ctx)
 	p.hasJoined = n.hasJoined
 	if err != nil {

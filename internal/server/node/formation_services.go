@@ -138,7 +138,7 @@ func (s *formationService) Join(ctx context.Context, request *meridianv1.JoinReq
 	}
 	n := s.node
 	request.Seeds = request.Seeds[:min(len(request.Seeds), maxContactCount)]
-	release, err := s.addJoin(ctx, request)
+	release, holdTime, err := s.addJoin(ctx, request)
 	if err != nil {
 		n.searchCluster(ctx, request.Seeds)
 		return nil, err
@@ -149,7 +149,7 @@ func (s *formationService) Join(ctx context.Context, request *meridianv1.JoinReq
 	}
 	select {
 	case <-ctx.Done():
-	case <-time.After(requestTimeout):
+	case <-time.After(holdTime):
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -157,12 +157,18 @@ func (s *formationService) Join(ctx context.Context, request *meridianv1.JoinReq
 	return nil, status.Error(codes.Aborted, n.formation.DescribeMissingNodes())
 }
 
-func (s *formationService) addJoin(ctx context.Context, request *meridianv1.JoinRequest) (release func(), err error) {
+// addJoin also returns how long the call stays open. The first call of a process that must wait ends at once, so that it can report that.
+func (s *formationService) addJoin(ctx context.Context, request *meridianv1.JoinRequest) (release func(), holdTime time.Duration, err error) {
 	s.node.mutex.Lock()
 	defer s.node.mutex.Unlock()
 	if err := s.checkCaller(ctx); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	release, err = s.node.formation.AddJoin(request)
-	return release, convertRequestError(err)
+	formation := s.node.formation
+	isRepeated := formation.HasJoin(request)
+	release, err = formation.AddJoin(request)
+	if _, isComplete := formation.BuildState(); isRepeated || isComplete {
+		holdTime = requestTimeout
+	}
+	return release, holdTime, convertRequestError(err)
 }

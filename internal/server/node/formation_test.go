@@ -24,6 +24,16 @@ func hasNodeCount(count int) func(*meridianv1.ClusterStatus) bool {
 	return func(status *meridianv1.ClusterStatus) bool { return len(status.Nodes) == count }
 }
 
+func (c *testCluster) waitForLog(node *localcluster.Node, expected string) {
+	c.t.Helper()
+	for ; c.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if log, _ := os.ReadFile(node.LogPath); strings.Contains(string(log), expected) {
+			return
+		}
+	}
+	c.expectInLog(node, expected)
+}
+
 func (c *testCluster) expectOnlyIdentity(first *localcluster.Node) {
 	c.t.Helper()
 	entries, err := os.ReadDir(first.DataDirectory)
@@ -43,6 +53,9 @@ func TestUnreachableImageDoesNotCreateTheSameClusterAgain(t *testing.T) {
 	realID := c.waitForStatus(c.Nodes()[1].ClientAddress, (*meridianv1.ClusterStatus).GetAvailable).FormationId
 
 	first := c.restartImageAlone()
+	c.waitForStatus(first.ClientAddress, hasNodeCount(1))
+	// The first token may have expired.
+	c.check(os.WriteFile(clusterdir.GetJoinTokenPath(c.Directory()), []byte(c.expectOutput(auth.JoinTokenPrefix, "node", "join-token")), 0o600))
 	c.startNewNode("added1", first.ClientAddress)
 	if status := c.waitForStatus(first.ClientAddress, hasNodeCount(2)); status.FormationId != "" || status.TopologyGroup.Leader != 0 {
 		t.Fatalf("status %v, expected no formation from the image and one node", status)
@@ -71,7 +84,7 @@ func TestUnreachableImageDoesNotCreateTheSameClusterAgain(t *testing.T) {
 	if status := c.waitForStatus(c.Nodes()[1].ClientAddress, (*meridianv1.ClusterStatus).GetAvailable); status.FormationId != realID || status.Nodes[0].Live {
 		t.Fatalf("status %v, expected formation %s without node 1", status, realID)
 	}
-	c.expectInLog(first, "refused a node of a second cluster")
+	c.waitForLog(first, "refused a node of a second cluster")
 	c.check(c.CheckProcesses())
 }
 
@@ -98,12 +111,13 @@ func TestFormationSurvivesAPowerLossBeforeTheJoinsAreAnswered(t *testing.T) {
 	c := startCluster(t, localcluster.Options{ShardCount: 1})
 	first, others := c.restartImageAlone(), c.Nodes()[1:]
 	c.waitForStatus(first.ClientAddress, hasNodeCount(1))
-	// The first token may have expired.
-	c.check(os.WriteFile(clusterdir.GetJoinTokenPath(c.Directory()), []byte(c.expectOutput(auth.JoinTokenPrefix, "node", "join-token")), 0o600))
-	c.check(errors.Join(others[0].Wipe(), others[1].Wipe(), others[0].Restart(), others[1].Restart()))
+	c.check(errors.Join(others[0].Wipe(), others[1].Wipe(), os.Remove(others[0].LogPath), others[0].Restart()))
+	c.waitForLog(others[0], "node started; it waits")
+	c.check(others[1].Restart())
 	c.waitForStatus(first.ClientAddress, hasNodeCount(3))
 	c.check(errors.Join(others[0].Pause(), others[1].Pause()))
-	c.waitForStatus(first.ClientAddress, func(status *meridianv1.ClusterStatus) bool { return status.FormationId != "" })
+	// On a machine that stalls for seconds, a join may end first.
+	c.waitForStatus(first.ClientAddress, func(status *meridianv1.ClusterStatus) bool { return status.FormationId != "" || len(status.Nodes) < 3 })
 	for _, node := range c.Nodes() {
 		c.check(errors.Join(node.Kill(), node.DeletePosition()))
 	}

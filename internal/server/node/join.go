@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -61,6 +62,7 @@ func (p *process) joinCluster(ctx context.Context, seeds []string, token string)
 		return nil, err
 	}
 	request, deadline := p.newJoinRequest(joinKey, seeds), monotonic.GetTime()+joinTimeout
+	var reportWait sync.Once
 	warningTime := monotonic.GetTime()
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		var lastError error
@@ -69,7 +71,7 @@ func (p *process) joinCluster(ctx context.Context, seeds []string, token string)
 			startTime := monotonic.GetTime()
 			identity, err := requestJoin(ctx, seed, token, request)
 			for ; status.Code(err) == codes.Aborted; identity, err = requestJoin(ctx, seed, token, request) {
-				p.logger.Info("waiting for other nodes", "cause", status.Convert(err).Message())
+				reportWait.Do(func() { p.logger.Info(awaitingFormationMessage, "cause", status.Convert(err).Message()) })
 				deadline = monotonic.GetTime() + joinTimeout
 			}
 			if err == nil {
