@@ -7,8 +7,12 @@ import (
 	"github.com/dovetailforge/meridian/api/wire"
 )
 
-// retiredLinkInterval is the period at which a retired link is checked for calls.
-const retiredLinkInterval = 20 * time.Millisecond
+const (
+	// retiredLinkInterval is the period at which a retired link is checked for calls.
+	retiredLinkInterval = 20 * time.Millisecond
+	// retiredLinkFactor multiplies Options.FailoverTimeout to give the longest life of a retired link, whose node is not pinged.
+	retiredLinkFactor = 10
+)
 
 // handleStopNotice takes the notice of the node of source that it is about to stop. The client moves to another node, and
 // keeps source only for the responses that it owes, so no call is interrupted or sent twice.
@@ -62,20 +66,20 @@ func (c *Client) switchHomeLink(previous, next *link) {
 	c.replaceLink(next)
 }
 
-// retireLink makes retired a direct link that gets no new call, and closes it once it has none. As on any direct link, a call
-// moves to the home link if it is overdue or the link fails.
+// retireLink makes retired a direct link that gets no new call, and closes it once it has none. If it fails or expires
+// first, its calls move to the home link.
 func (c *Client) retireLink(retired *link) {
-	retired.leader = &leader{address: retired.address, link: retired}
-	c.closeIfUnused(retired)
+	retired.leader = &leader{address: retired.address, link: retired, isRetired: true}
+	c.closeIfUnused(retired, c.getElapsedTime()+retiredLinkFactor*c.options.FailoverTimeout)
 }
 
-func (c *Client) closeIfUnused(retired *link) {
+func (c *Client) closeIfUnused(retired *link, expiryTime time.Duration) {
 	for pending := range c.table.iteratePending {
-		if pending.directLink == retired {
+		if pending.directLink == retired && c.getElapsedTime() < expiryTime {
 			time.AfterFunc(retiredLinkInterval, func() {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
-				c.closeIfUnused(retired)
+				c.closeIfUnused(retired, expiryTime)
 			})
 			return
 		}

@@ -26,6 +26,8 @@ type leader struct {
 	link *link
 	// resumeTime is when the last suspension, which lasts for suspension, ends.
 	resumeTime, suspension time.Duration
+	// isRetired marks the owner of a link to a stopping node, whose calls are never overdue.
+	isRetired bool
 }
 
 // usesLink reports whether the present attempt of the call belongs to target.
@@ -152,7 +154,7 @@ func (c *Client) recallOverdueCalls(now, timerDelay time.Duration) time.Duration
 	oldestTime := now
 	for pending := range c.table.iteratePending {
 		switch {
-		case pending.directLink == nil:
+		case pending.directLink == nil || pending.directLink.leader.isRetired:
 		case now-pending.submitTime < overdueDelay:
 			oldestTime = min(oldestTime, pending.submitTime)
 		default:

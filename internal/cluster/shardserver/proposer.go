@@ -91,6 +91,7 @@ type proposer struct {
 	control     []byte
 	packets     [][]byte
 	packetBytes int
+	early       earlyPackets
 	queued      [routing.ClassCount][]routing.Call
 	queuedBytes [routing.ClassCount]int
 	// proposed and proposedReads hold the calls and the reads of entries, which are in flight, in log order.
@@ -193,6 +194,8 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 	// An empty packet only probes the leadership.
 	if isLeader && len(packet) > 0 && p.packetBytes < maxQueuedPacketBytes {
 		p.packets, p.packetBytes = append(p.packets, packet), p.packetBytes+len(packet)
+	} else if !isLeader && len(packet) > 0 {
+		p.early.addPacket(packet, s.options.Runtime.MonotonicTime())
 	}
 	p.scheduleAndUnlock()
 	s.answerHandedOffCalls(packet)
@@ -377,6 +380,9 @@ func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, propo
 	p.leadership, p.entries, p.isConfirming, p.hasProposed = leadership, nil, false, false
 	p.control, p.packets, p.proposed, p.reads, p.confirming, p.packetBytes = nil, nil, nil, nil, nil, 0
 	p.proposedReads, p.spareBuffers = nil, nil
+	if leadership != 0 {
+		p.packets, p.packetBytes = p.early.takePackets(p.server.options.Runtime.MonotonicTime())
+	}
 	clear(p.queued[:])
 	clear(p.queuedBytes[:])
 	clear(p.credentialUsage.queuedBytes[:])
