@@ -21,6 +21,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Tolerated failures with cut links](tolerance-with-cut-links.md)
 - [A log that never blocks](log-queue.md)
 - [Tagged sections in a shard's checkpoint](state-sections.md)
+- [A cluster forms with all its voters](formation.md)
 
 ## The network path
 
@@ -83,6 +84,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Storage: rows, history and its indexes](storage.md)
 - [Account storage](account-storage.md)
 - [A cursor for provenance](provenance.md)
+- [One lifecycle for a replica](replica-lifecycle.md)
 
 ## The economy
 
@@ -286,7 +288,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
 - [Leadership kept returning to a slow disk](leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](leads.md)
-- [A learner's image keeps the second history (open)](learner-image-keeps-second-history.md)
+- [A learner's image keeps the second history](learner-image-keeps-second-history.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
 - [An object that was listed but unreadable stopped the backup and the restore](listed-but-unreadable-object.md)
 - [A location without a readable object looks like an outage for ever (open)](location-without-a-readable-object.md)

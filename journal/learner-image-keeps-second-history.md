@@ -1,4 +1,6 @@
-# A learner's image keeps the second history (open)
+# A learner's image keeps the second history
+
+[The formation with all voters](formation.md) has since removed the cause.
 
 **Found by** an independent tester (a model) of [the rebuild of an early image](early-image-kept-its-log.md). The code before that fix fails too.
 

@@ -39,7 +39,7 @@ func newMutateCommand() *cobra.Command {
 			output := log.New(command.OutOrStdout(), "", 0)
 			var simulated []mutation.Mutation
 			for _, planted := range mutations {
-				if !usesTests || planted.Test == "" {
+				if planted.Test == "" || !usesTests && planted.Target != "" {
 					simulated = append(simulated, planted)
 				} else if err := runMutationTest(command.Context(), planted, output); err != nil {
 					return err

@@ -390,3 +390,23 @@
   file: internal/storage/wal/files.go
   original: "file.SyncData(), evictCachedPages(file), "
   mutated: "file.SyncData(), "
+- name: form-with-a-minority
+  test: TestFormationNeedsRunningProcessesInDistinctRacks
+  file: internal/cluster/topology/formation.go
+  original: "len(voters) == int(f.settings.ReplicaCount)"
+  mutated: "len(voters) > 0"
+- name: trust-an-initial-voter-of-another-process
+  test: TestImagesOfAllNodesButOneCommitNothing
+  file: internal/cluster/topology/reconciler.go
+  original: "Suspect: self.Incarnation != agent.incarnation"
+  mutated: "Suspect: self.Incarnation == 0"
+- name: create-a-sole-voter
+  test: TestEarlyImageOfTheFirstNodeNeverLeadsAlone
+  file: internal/cluster/topology/reconciler.go
+  original: "len(group.InitialVoters) > 1 &&"
+  mutated: ""
+- name: accept-another-formation
+  test: TestUnreachableImageDoesNotCreateTheSameClusterAgain
+  file: internal/server/node/formation.go
+  original: "p.authority.IdentifyPeer(state)"
+  mutated: "auth.GetPeerNodeID(state)"
