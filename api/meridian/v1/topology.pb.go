@@ -1212,7 +1212,9 @@ type NodeReport struct {
 	// The cluster version that the node's log requires, so that no older binary opens it.
 	StoredVersion uint32 `protobuf:"varint,21,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
 	// The process is about to exit, and must get no leadership.
-	Stopping      bool `protobuf:"varint,22,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,22,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The topology group's leader has no current report of these nodes. Only in its response to a poll.
+	SilentNodes   []uint32 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1303,13 @@ func (x *NodeReport) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *NodeReport) GetSilentNodes() []uint32 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2265,7 +2274,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\n" +
 	"credential\x18\x02 \x01(\v2\x17.meridian.v1.CredentialR\n" +
-	"credential\"\xea\x02\n" +
+	"credential\"\x8d\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
@@ -2275,7 +2284,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
-	"\bstopping\x18\x16 \x01(\bR\bstopping\"\xaf\x05\n" +
+	"\bstopping\x18\x16 \x01(\bR\bstopping\x12!\n" +
+	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xaf\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +

@@ -12,8 +12,9 @@ import (
 // VerifyReplicas calls done, on the Agent's queue, with nil if another node may stop without taking a majority from a group that
 // needs this one: each replica that the node should have votes and has caught up. Otherwise the error says what is missing.
 //
-// It asks the leaders, because a follower does not know how far behind it is.
-func (a *Agent) VerifyReplicas(done func(error)) {
+// It asks the leaders, because a follower does not know how far behind it is. isNew says that this process has joined with an
+// empty disk. It may then stand in for a node of its rack that is down, and waits until the replicas of each such node are rebuilt.
+func (a *Agent) VerifyReplicas(isNew bool, done func(error)) {
 	a.queue.Post(func() {
 		leaders, err := a.findOwnLeaders()
 		if err != nil {
@@ -24,16 +25,50 @@ func (a *Agent) VerifyReplicas(done func(error)) {
 		for _, leader := range leaders {
 			nodes = append(nodes, leader.node)
 		}
+		controller := uint32(a.leader)
+		if isNew {
+			nodes = append(nodes, controller)
+		}
 		a.pollNodes(nodes, func(reports map[uint32]*meridianv1.NodeReport) {
-			for _, leader := range leaders {
-				if report := findReplicaReport(reports[leader.node], leader.group); !report.GetLeader() || !hasVoter(report, uint32(a.options.NodeID)) {
-					done(fmt.Errorf("the replica of %s is not yet a voter that has caught up", describeGroup(leader.group)))
-					return
-				}
+			err := a.verifyVoters(leaders, reports)
+			if err == nil && isNew {
+				err = a.verifyRack(reports[controller])
 			}
-			done(nil)
+			done(err)
 		})
 	})
+}
+
+func (a *Agent) verifyVoters(leaders []groupLeader, reports map[uint32]*meridianv1.NodeReport) error {
+	for _, leader := range leaders {
+		if report := findReplicaReport(reports[leader.node], leader.group); !report.GetLeader() || !hasVoter(report, uint32(a.options.NodeID)) {
+			return fmt.Errorf("the replica of %s is not yet a voter that has caught up", describeGroup(leader.group))
+		}
+	}
+	return nil
+}
+
+// verifyRack takes the report of the topology group's leader, which may be nil.
+func (a *Agent) verifyRack(controller *meridianv1.NodeReport) error {
+	if !findReplicaReport(controller, topologyGroupID).GetLeader() {
+		return errors.New("the topology group's leader does not answer")
+	}
+	return a.State().verifyRebuilt(func(node *meridianv1.NodeRecord) bool {
+		return node.Location.GetRack() == a.options.Location.GetRack() && slices.Contains(controller.SilentNodes, node.Id)
+	})
+}
+
+// listSilentNodes returns nil unless this node leads the topology group.
+func (a *Agent) listSilentNodes() (nodes []uint32) {
+	if a.controller == nil {
+		return nil
+	}
+	for _, node := range a.State().Nodes {
+		if node.State != meridianv1.NodeState_NODE_STATE_REMOVED && !a.controller.observer.isLive(node.Id) {
+			nodes = append(nodes, node.Id)
+		}
+	}
+	return nodes
 }
 
 type groupLeader struct{ group, node uint32 }
@@ -44,8 +79,11 @@ func (a *Agent) findOwnLeaders() (leaders []groupLeader, _ error) {
 	if a.host == nil || a.GetFreshness() != FreshnessCurrent {
 		return nil, errors.New("the node has not caught up with the topology")
 	}
-	if predecessor := state.findPredecessor(self); predecessor != 0 {
-		return nil, fmt.Errorf("the replicas of node %d, which this node replaces, have not been rebuilt", predecessor)
+	isPredecessor := func(node *meridianv1.NodeRecord) bool {
+		return node.Id < self && node.Location.GetPeerAddress() == a.options.Location.GetPeerAddress() && node.State == meridianv1.NodeState_NODE_STATE_REMOVING
+	}
+	if err := state.verifyRebuilt(isPredecessor); err != nil {
+		return nil, err
 	}
 	groups := a.host.Status().Groups
 	for _, record := range state.Groups {
@@ -68,21 +106,14 @@ func (a *Agent) findOwnLeaders() (leaders []groupLeader, _ error) {
 	return leaders, nil
 }
 
-// findPredecessor returns a node whose replicas are missing until they are rebuilt, and whose place the node id has taken with
-// an empty disk, or 0. That is one at the same address, or, while id has no replica, one in its rack that is down.
-func (s State) findPredecessor(id uint32) uint32 {
-	isAnyHost := func(node uint32) bool {
-		return slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node) })
-	}
-	location, isEmpty := s.FindNode(id).GetLocation(), !isAnyHost(id)
+// verifyRebuilt returns an error if a group still has a replica on a node that isLost accepts.
+func (s State) verifyRebuilt(isLost func(*meridianv1.NodeRecord) bool) error {
 	for _, node := range s.Nodes {
-		hasSameAddress := node.Location.GetPeerAddress() == location.GetPeerAddress() && node.State == meridianv1.NodeState_NODE_STATE_REMOVING
-		isDownInRack := isEmpty && node.SilenceMs > 0 && node.Location.GetRack() == location.GetRack()
-		if node.Id < id && (hasSameAddress || isDownInRack) && isAnyHost(node.Id) {
-			return node.Id
+		if isLost(node) && slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) }) {
+			return fmt.Errorf("the replicas of node %d, which is down, have not been rebuilt: wait, start it, or remove it with `meridian node remove %[1]d`", node.Id)
 		}
 	}
-	return 0
+	return nil
 }
 
 func describeGroup(id uint32) string {

@@ -38,7 +38,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	slices.Sort(peers)
 	report.Usage.HeartbeatPeerCount = uint32(len(slices.Compact(peers)) - 1)
 	if isPoll {
-		report.TopologyVersion = a.State().Version
+		report.TopologyVersion, report.SilentNodes = a.State().Version, a.listSilentNodes()
 	}
 	if isPoll && a.options.MeasureUsage != nil {
 		a.options.MeasureUsage(report.Usage)

@@ -11,8 +11,9 @@ const (
 	// handoverTimeout limits the part of a stop in which the node still serves. With the rest, it is below the 10 s
 	// after which Docker kills a container.
 	handoverTimeout = 6 * time.Second
-	// readinessInterval is the period at which a node that has started checks its replicas.
-	readinessInterval = 200 * time.Millisecond
+	// A node that has started checks its replicas at intervals that grow from minReadinessInterval to maxReadinessInterval.
+	minReadinessInterval = 100 * time.Millisecond
+	maxReadinessInterval = 2 * time.Second
 )
 
 var errReplicasUnchecked = errors.New("the node is starting")
@@ -36,15 +37,15 @@ func (p *process) handOver() {
 // awaitReplicas clears replicaError once the node's replicas vote and have caught up. It does not set it again: the loss of one
 // shard's leader must not take all its nodes out of a load balancer.
 func (p *process) awaitReplicas(ctx context.Context) {
-	for ctx.Err() == nil {
+	for interval := minReadinessInterval; ctx.Err() == nil; interval = min(interval+interval/16, maxReadinessInterval) {
 		_, err := awaitResult(ctx, func(done func(struct{}, error)) {
-			p.core.Agent().VerifyReplicas(func(err error) { done(struct{}{}, err) })
+			p.core.Agent().VerifyReplicas(p.hasJoined, func(err error) { done(struct{}{}, err) })
 		})
 		if p.replicaError.Store(&err); err == nil {
 			p.logger.Info("the node's replicas vote and have caught up")
 			return
 		}
-		time.Sleep(readinessInterval)
+		time.Sleep(interval)
 	}
 }
 

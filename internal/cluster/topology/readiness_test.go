@@ -1,0 +1,61 @@
+package topology
+
+import (
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// verifyReplicas takes a node after the first three for a new one.
+func (c *testCluster) verifyReplicas(id uint32) (result error) {
+	isDone := false
+	c.nodes[id].agent.VerifyReplicas(id > 3, func(err error) { result, isDone = err, true })
+	if !c.RunUntil(func() bool { return isDone }, time.Minute) {
+		c.t.Fatal("VerifyReplicas has not finished")
+	}
+	return result
+}
+
+// requireMajorityOnceReady waits until VerifyReplicas of the node id succeeds, and requires that node 1 can then be killed.
+func (c *testCluster) requireMajorityOnceReady(id uint32) {
+	for deadline := c.Now() + time.Minute; c.verifyReplicas(id) != nil; c.RunFor(10 * time.Millisecond) {
+		if c.Now() > deadline {
+			c.t.Fatalf("node %d is not ready: %v", id, c.verifyReplicas(id))
+		}
+	}
+	c.nodes[1].Kill()
+	c.waitUntil(5*time.Second, func(status *meridianv1.ClusterStatus) bool {
+		return status.Available && status.TopologyGroup.Leader != 0
+	})
+}
+
+func TestNodeWithEmptyDiskIsReadyOnceItHasReplacedItsPredecessor(t *testing.T) {
+	c := startTestCluster(t, 3, 12, 3)
+	c.nodes[3].Kill()
+	location := c.nodes[3].location
+	c.RunFor(2 * time.Second)
+	c.requireMajorityOnceReady(c.joinNode(location))
+}
+
+func TestNodeAtNewAddressIsReadyOnceItHasReplacedTheSilentNodeOfItsRack(t *testing.T) {
+	c := startTestCluster(t, 3, 12, 3)
+	c.nodes[3].Kill()
+	c.requireMajorityOnceReady(c.joinNode(newLocation(5, 3)))
+}
+
+func TestRestartedNodeIsNotReadyWithoutLeaders(t *testing.T) {
+	c := startTestCluster(t, 3, 12, 3)
+	for id := range uint32(3) {
+		c.nodes[id+1].Kill()
+	}
+	c.startNode(3)
+	c.RunFor(5 * time.Second)
+	if c.verifyReplicas(3) == nil {
+		t.Fatal("the only running node is ready")
+	}
+	c.startNode(1)
+	c.startNode(2)
+	c.RunFor(10 * time.Second)
+	c.requireMajorityOnceReady(3)
+}
