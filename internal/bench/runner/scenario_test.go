@@ -208,6 +208,20 @@ func TestOperationsRunBesideTheLoad(t *testing.T) {
 	}
 }
 
+// The checker compares every instance's notifications with the history.
+func TestNotificationsAreCompleteAfterMachineLoss(t *testing.T) {
+	t.Parallel()
+	options := newSmallOptions(t, "machine-loss", 15*time.Second)
+	options.WithNotifications = true
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatalf("seed %d: %v", options.Seed, err)
+	}
+	if assertCorrect(t, report); report.NotificationCount == 0 || report.NotificationP99Ms == 0 {
+		t.Errorf("the notifications are %+v, expected some with a delay", report.NotificationReport)
+	}
+}
+
 func TestWorkersShareOneRun(t *testing.T) {
 	const workerCount = 3
 	cluster := clustertest.Start(t, localcluster.Options{})

@@ -26,6 +26,7 @@ func (l *ledgerSystem) verify() {
 	l.clients.ResolveActions()
 	l.waitUntil("every action has a result", l.clients.IsIdle)
 	l.waitUntil("no shard has an undecided transaction", l.hasNoPendingTransaction)
+	l.waitUntil("every subscriber has caught up", l.clients.AreSubscribersCurrent)
 	if !l.hasFailed() && l.DrawChance(0.25) {
 		// The final reads and the audit then come from checkpoints and replayed logs, and from other leaders.
 		for _, n := range l.nodes {
@@ -140,6 +141,7 @@ func (l *ledgerSystem) checkClientRecord() {
 	default:
 		l.counts["checked transaction"] += report.TransactionCount
 		l.counts["checked read"] += report.ReadCount
+		l.counts["checked notification"] += report.NotificationCount
 		l.counts["checked rejection"] += report.RejectionCount
 	}
 }
