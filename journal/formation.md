@@ -1,7 +1,7 @@
 # A cluster forms with all its voters
 
 **Problem.** The first node was the topology group's only voter until others had joined. An image of its disk from that time was a quorum, and could commit
-in terms that the real group had used. Seven journal entries each closed one way to do so, with a version step to 1,000,000,000, probes to learners, and exceptions
+in terms that the real group had used. Seven journal entries describe the patches, such as a version step to 1,000,000,000, probes to learners, and exceptions
 for join tokens and rack corrections. Three known issues remained: an image gave out node IDs again, a learner's image kept the second history, and its node panicked.
 
 **Options.** Only the chosen one was built.

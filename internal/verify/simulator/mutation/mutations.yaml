@@ -406,7 +406,7 @@
   original: "len(group.InitialVoters) > 1 &&"
   mutated: ""
 - name: accept-another-formation
-  test: TestUnreachableImageDoesNotCreateTheSameClusterAgain
-  file: internal/server/node/formation.go
-  original: "p.authority.IdentifyPeer(state)"
-  mutated: "auth.GetPeerNodeID(state)"
+  test: TestNodeRefusesAnotherFormation
+  file: internal/server/auth/node_identity.go
+  original: "wire.VerifyFormation(state, a.FormationID)"
+  mutated: "nil"
