@@ -18,7 +18,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	options := backup.Options{BytesPerSecond: backup.DefaultBytesPerSecond}
 	var asJSON, isContinuous bool
-	var follow backup.FollowOptions
+	follow := backup.FollowOptions{ScrubBytesPerSecond: backup.DefaultScrubBytesPerSecond}
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
 		Short: "Copy one consistent cut of the running cluster to a new directory, or back it up continuously",
@@ -35,11 +35,13 @@ func newBackupCommand() *cobra.Command {
 	flags.BoolVar(&isContinuous, "follow", false, "keep a continuous backup, which can be restored to any time")
 	flags.DurationVar(&follow.BaseInterval, "base-interval", backup.DefaultBaseInterval, "with --follow: time between two full copies, which bounds the log that a restore replays")
 	flags.DurationVar(&follow.Retention, "retain", 0, "with --follow: delete what only a restore to before this long ago needs (default keep all)")
+	flags.Var(sizeFlag{&follow.ScrubBytesPerSecond, 1 << 20, 1 << 60}, "scrub-rate", "with --follow: most bytes of the stored objects to read again each second, to find damage")
 	command.MarkFlagsMutuallyExclusive("follow", "json")
+	command.AddCommand(newBackupVerifyCommand())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		switch {
-		case !isContinuous && (flags.Changed("base-interval") || flags.Changed("retain") || archive.IsBucketURL(arguments[0])):
-			return errors.New("--base-interval, --retain and an S3 URL need --follow")
+		case !isContinuous && (flags.Changed("base-interval") || flags.Changed("retain") || flags.Changed("scrub-rate") || archive.IsBucketURL(arguments[0])):
+			return errors.New("--base-interval, --retain, --scrub-rate and an S3 URL need --follow")
 		case follow.BaseInterval < time.Second:
 			return fmt.Errorf("--base-interval %v: expected 1s or more", follow.BaseInterval)
 		case follow.Retention < 0:
@@ -74,6 +76,45 @@ func newBackupCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify LOCATION",
+		Short: "Read a whole backup and check it against its checksums",
+		Long: "Read every file of the backup, or every object of the continuous backup, at LOCATION. This needs no cluster, writes\n" +
+			"nothing, and may run beside `meridian backup --follow`. It does not replay the increments.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if backup.IsContinuous(arguments[0]) {
+				return verifyContinuousBackup(command, arguments[0])
+			}
+			source, err := backup.Open(arguments[0])
+			if err == nil {
+				err = source.Verify(command.Context())
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", describeBackup(source.Manifest))
+			printCut(command, source.Manifest)
+			return nil
+		},
+	}
+}
+
+func verifyContinuousBackup(command *cobra.Command, location string) error {
+	var damages []error
+	verifiedBytes, restorableTime, err := backup.VerifyLocation(command.Context(), location, func(damage error) { damages = append(damages, damage) })
+	if err != nil {
+		return errors.Join(append(damages, err)...)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", humanize.IBytes(uint64(verifiedBytes)))
+	if restorableTime == 0 {
+		return errors.Join(append(damages, errors.New("no intact base and increments lead to the last increment"))...)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "The backup has every action acknowledged before %s.\n", backup.FormatTime(restorableTime))
+	return errors.Join(damages...)
 }
 
 // recordBackup tells the cluster that a backup has every action up to completeTime, on this machine's clock.

@@ -213,8 +213,6 @@ type ShardCut struct {
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// Unix nanoseconds of the cluster's time. The state has every action that the shard acknowledged before it.
 	Time int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
-	// In a node's reply, the newest format_version of BackupManifest whose guarantees the node gives. 0 stands for 1.
-	NodeFormatVersion uint32 `protobuf:"varint,10,opt,name=node_format_version,json=nodeFormatVersion,proto3" json:"node_format_version,omitempty"`
 	// The cluster version whose formats the state may have. A binary that does not support it cannot restore the shard.
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -310,13 +308,6 @@ func (x *ShardCut) GetIndex() uint64 {
 func (x *ShardCut) GetTime() int64 {
 	if x != nil {
 		return x.Time
-	}
-	return 0
-}
-
-func (x *ShardCut) GetNodeFormatVersion() uint32 {
-	if x != nil {
-		return x.NodeFormatVersion
 	}
 	return 0
 }
@@ -1286,7 +1277,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\vBackupReply\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xef\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc5\x02\n" +
 	"\bShardCut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1297,10 +1288,9 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x126\n" +
 	"\bchannels\x18\a \x03(\v2\x1a.meridian.v1.ChannelCountsR\bchannels\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\t \x01(\x03R\x04time\x12.\n" +
-	"\x13node_format_version\x18\n" +
-	" \x01(\rR\x11nodeFormatVersion\x12'\n" +
-	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"{\n" +
+	"\x04time\x18\t \x01(\x03R\x04time\x12'\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersionJ\x04\b\n" +
+	"\x10\v\"{\n" +
 	"\rChannelCounts\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\"\n" +

@@ -74,7 +74,6 @@ func (m *ShardCut) CloneVT() *ShardCut {
 	r.Sealed = m.Sealed
 	r.Index = m.Index
 	r.Time = m.Time
-	r.NodeFormatVersion = m.NodeFormatVersion
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Channels; rhs != nil {
 		tmpContainer := make([]*ChannelCounts, len(rhs))
@@ -523,9 +522,6 @@ func (this *ShardCut) EqualVT(that *ShardCut) bool {
 		return false
 	}
 	if this.Time != that.Time {
-		return false
-	}
-	if this.NodeFormatVersion != that.NodeFormatVersion {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
@@ -1165,11 +1161,6 @@ func (m *ShardCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.NodeFormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeFormatVersion))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Time != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
@@ -2164,9 +2155,6 @@ func (m *ShardCut) SizeVT() (n int) {
 	if m.Time != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
 	}
-	if m.NodeFormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeFormatVersion))
-	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
@@ -2966,25 +2954,6 @@ func (m *ShardCut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Time |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NodeFormatVersion", wireType)
-			}
-			m.NodeFormatVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NodeFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,7 +40,7 @@ var table = [released + 1]Formats{
 	1: {Protocol: 2, Entry: 2, Checkpoint: 2},                     // 6646bba
 	2: {Protocol: 3, Entry: 3, Checkpoint: 3, Backup: 1},          // a3c38c8
 	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2}, // 6d71639
-	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 2},
+	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

@@ -15,8 +15,9 @@ type Replayer struct{ server *Server }
 
 // ReplayState describes a Replayer after its last entry.
 type ReplayState struct {
-	Cut     *meridianv1.ShardCut
-	SlotMap *command.SlotMap
+	Cut                  *meridianv1.ShardCut
+	SlotMap              *command.SlotMap
+	RevokedCredentialIDs []uint64
 }
 
 // OpenReplayer opens shard id in directory, which has the files of a Backup or of a Child.
@@ -44,7 +45,7 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 		}
 		isReady := func() bool { return !s.isSplitting && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
 		if !s.isStopped() {
-			s.pollUntil(isReady, func() { done(ReplayState{s.describeCut(), s.shard.SlotMap()}, nil) })
+			s.pollUntil(isReady, func() { done(ReplayState{s.describeCut(), s.shard.SlotMap(), s.shard.ListRevokedCredentials()}, nil) })
 		}
 	})
 }

@@ -81,10 +81,9 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 		}
 		return err
 	}})
-	for _, shard := range manifest.GetShards() {
-		if err == nil {
-			err = verifyChecksums(manifest, getShardDirectory(options.Directory, shard.Cut.Shard))
-		}
+	if err == nil {
+		// The writers have dropped the files from the page cache, so this reads the disk.
+		err = (&Backup{Directory: options.Directory, Manifest: manifest}).Verify(ctx)
 	}
 	if err == nil {
 		err = completeDirectory(options.Directory, manifest, isShared)
@@ -145,12 +144,16 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 }
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
-	a.manifest = new(meridianv1.BackupManifest)
+	a.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion}
 	view, err := cluster.findLeaders(a.ctx)
 	if err != nil {
 		return err
 	}
 	a.manifest.ClusterId, a.manifest.AncestorClusterIds, a.leaders = view.clusterID, view.ancestorClusterIDs, view.leaders
+	earlierCredentials, err := view.collectCredentials(a.ctx, a.leaders[0].node)
+	if err != nil {
+		return err
+	}
 	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))
 	a.sendMutexes = make([]sync.Mutex, len(a.leaders))
 	for index, found := range a.leaders {
@@ -171,16 +174,16 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	if _, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_RESUME); err != nil {
 		return err
 	}
-	if err := errors.Join(verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
+	if err := errors.Join(verifyNodeVersions(cuts), verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
 		return err
 	}
 	// The list must have every revocation before CompleteTime.
 	if a.manifest.Credentials, err = view.collectCredentials(a.ctx, a.leaders[0].node); err != nil {
 		return err
 	}
-	a.manifest.FormatVersion = getCommonFormatVersion(cuts)
+	a.manifest.Credentials = removeLaterCredentials(a.manifest.Credentials, earlierCredentials, cuts)
 	for _, cut := range cuts {
-		cut.Channels, cut.NodeFormatVersion = nil, 0
+		cut.Channels = nil
 		a.manifest.Shards = append(a.manifest.Shards, &meridianv1.ShardBackup{Cut: cut})
 	}
 	return nil
@@ -206,9 +209,6 @@ func (a *attempt) sendStep(index int, step meridianv1.BackupStep) {
 
 // sendKeepalives keeps a stream open until the attempt ends, also while it waits for the transfers of other shards.
 func (a *attempt) sendKeepalives(index int) {
-	if header, err := a.streams[index].Header(); err != nil || len(header.Get(keepaliveHeader)) == 0 {
-		return
-	}
 	for sleepFor(a.ctx, keepaliveInterval) == nil {
 		a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE)
 	}

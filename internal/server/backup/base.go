@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
-	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,12 +21,6 @@ import (
 // basePartBytes is the size of the objects into which the concatenated files of a shard are divided.
 const basePartBytes = 16 << 20
 
-// Parts without a manifest count as abandoned once supersedingBaseCount later bases are complete. Until then another command may be writing them.
-const supersedingBaseCount = 2
-
-// repositoryDirectories is in the order of deletion. Without its manifest, a base needs neither its parts nor its increments.
-var repositoryDirectories = []string{baseDirectory, incrementDirectory, basePartDirectory}
-
 func (b base) getPartName(shard uint32, number int64) string {
 	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
 }
@@ -38,97 +30,83 @@ func newBase(last position) *base {
 	return &base{id: last.String() + "-" + rand.Text()[:8], position: last}
 }
 
-// writeBase stores a full backup of cluster, and sets written.manifest. After an error the caller calls deleteFailedBase or repeatManifest.
-func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *base, bytesPerSecond int64) (err error) {
-	deleteParts := func([]*meridianv1.ShardBackup) error { return r.deleteParts(written) }
-	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, deleteOutput: deleteParts, newWriter: func(shard uint32) shardWriter {
-		return &partWriter{store: r.store, base: written, shard: shard}
-	}})
+// newRecord describes a base with its manifest. It has no state.
+func (b base) newRecord() record {
+	created := record{BaseID: b.id, First: b.position, Last: b.position, Checksum: b.checksum, WriteTime: time.Unix(0, b.manifest.CompleteTime)}
+	created.StartTime, created.EndTime = getTimeRange(listCuts(b.manifest))
+	for _, shard := range b.manifest.Shards {
+		created.SizeBytes += sumFileBytes(shard)
+	}
+	return created
+}
+
+// writeBase stores a full backup of cluster, reads each object back, and sets the manifest and checksum of written.
+func (r repository) writeBase(ctx context.Context, cluster source, written *base, bytesPerSecond int64) (err error) {
+	written.manifest, err = cluster.copyBase(ctx, transfer{
+		bytesPerSecond: bytesPerSecond,
+		deleteOutput:   func([]*meridianv1.ShardBackup) error { return r.deleteParts(written) },
+		newWriter: func(shard uint32) shardWriter {
+			return &partWriter{ctx: ctx, repository: r, base: written, shard: shard}
+		},
+	})
 	if err != nil {
 		return err
 	}
-	return r.writeManifest(written)
+	// The store may have lost a part since it was read back.
+	if err := (repository{newRetryingStore(ctx, r.store)}).verifyParts(written); err != nil {
+		return err
+	}
+	return r.writeManifest(ctx, written)
 }
 
-// writeManifest completes a base whose parts are stored. It can be repeated.
-func (r repository) writeManifest(written *base) error {
+func (r repository) writeManifest(ctx context.Context, written *base) error {
 	encoded, err := encodeManifest(written.manifest)
 	if err != nil {
 		return err
 	}
-	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil && !errors.Is(err, fs.ErrExist) {
-		// Only a full file system is a certain refusal. A bucket's error may answer the retry of an upload that is still in progress.
-		written.isManifestInDoubt = written.isManifestInDoubt || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
-		return err
+	checksum := sha256.Sum256(encoded)
+	written.checksum = checksum[:]
+	return r.createVerifiedObject(ctx, written.getManifestName(), encoded)
+}
+
+// createVerifiedObject repeats a failed write, and reads the object back. No other command uses name.
+func (r repository) createVerifiedObject(ctx context.Context, name string, content []byte) error {
+	err := retryAttempt(ctx, func() error {
+		if err := r.store.CreateObject(name, content); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
 	}
-	// Another command may have taken the parts for abandoned, or the increment at last may have been replaced.
-	if err = r.verifyBase(written); errors.Is(err, errUnusable) {
-		err = errors.Join(err, r.store.DeleteObject(written.getManifestName()))
+	return r.verifyContent(name, content)
+}
+
+func (r repository) listParts(source *base) ([]archive.Object, error) {
+	return r.store.ListObjectsWithPrefix(path.Join(basePartDirectory, source.id) + ".")
+}
+
+func (r repository) deleteParts(source *base) error {
+	parts, err := r.listParts(source)
+	for _, part := range parts {
+		if err == nil {
+			err = r.store.DeleteObject(part.Name)
+		}
 	}
 	return err
 }
 
-// repeatManifest writes the manifest of a base that has isManifestInDoubt set. It returns errUnusable if that is of no use any more.
-func (r repository) repeatManifest(failed *base) error {
-	manifests, err := r.listBases()
-	if err != nil {
-		return err
-	}
-	if failed.hasManifestIn(manifests) || failed.isSupersededBy(manifests) {
-		return errUnusable
-	}
-	if err := r.verifyBase(failed); err != nil {
-		return err
-	}
-	return r.writeManifest(failed)
-}
-
-func (r repository) deleteParts(source *base) error {
-	return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, source.id) })
-}
-
-// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has its manifest.
-// That base is complete, and a retention may already have counted on it. failed.isManifestInDoubt must be false.
-func (r repository) deleteFailedBase(failed *base) error {
-	manifests, err := r.listBases()
-	if err != nil || failed.hasManifestIn(manifests) {
-		return err
-	}
-	return r.deleteParts(failed)
-}
-
-func (b base) hasManifestIn(manifests []archive.Object) bool {
-	name := b.getManifestName()
-	return slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == name })
-}
-
-// isSupersededBy reports whether manifests, a result of listBases, has supersedingBaseCount later bases.
-func (b base) isSupersededBy(manifests []archive.Object) bool {
-	if len(manifests) < supersedingBaseCount {
-		return false
-	}
-	superseding, _ := parsePosition(manifests[len(manifests)-supersedingBaseCount].Name)
-	return b.id < superseding.String()
-}
-
-// verifyBase returns the error of verifyParts or of verifyBasePosition.
-func (r repository) verifyBase(source *base) error {
-	if err := r.verifyParts(source); err != nil {
-		return err
+// verifyBasePosition returns errUnusable if the increments after the position of source begin beyond its cut. They do if
+// the store lost the increment at that position, which a command without a catalog then wrote again.
+func (r repository) verifyBasePosition(source *base) error {
+	if source.manifest.FormatVersion == minFormatVersion {
+		// Its chain may have joined two logs, so an earlier base is no substitute.
+		return nil
 	}
 	objects, err := r.listIncrements(source.position)
 	if err != nil {
 		return err
-	}
-	return r.verifyBasePosition(source, objects)
-}
-
-// verifyBasePosition returns errUnusable if the increments after the position of source begin beyond its cut. They do if
-// the store lost the increment at that position, which was then written again. objects is the listing from there on.
-func (r repository) verifyBasePosition(source *base, objects []archive.Object) error {
-	if source.manifest.FormatVersion == minFormatVersion {
-		// Its chain may have joined two logs, so an earlier base is no substitute.
-		return nil
 	}
 	for _, object := range objects {
 		at, _ := parsePosition(object.Name)
@@ -160,15 +138,9 @@ func (r repository) verifyBasePosition(source *base, objects []archive.Object) e
 
 // verifyParts returns errUnusable unless the store lists every part of source, with its size.
 func (r repository) verifyParts(source *base) error {
-	_, err := r.listParts(source)
-	return err
-}
-
-// listParts returns the parts of source, or the error of verifyParts.
-func (r repository) listParts(source *base) (parts []archive.Object, _ error) {
-	objects, err := r.store.ListObjects(basePartDirectory, path.Join(basePartDirectory, source.id))
+	objects, err := r.listParts(source)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	objectsByName := map[string]archive.Object{}
 	for _, object := range objects {
@@ -179,14 +151,13 @@ func (r repository) listParts(source *base) (parts []archive.Object, _ error) {
 			name, expectedBytes := source.getPartName(shard.Cut.Shard, number), min(remainingBytes, basePartBytes)
 			part, isListed := objectsByName[name]
 			if !isListed {
-				return nil, unusableError{fmt.Errorf("%s is missing", name)}
+				return newMissingObjectError(name)
 			} else if part.SizeBytes < expectedBytes {
-				return nil, unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, part.SizeBytes, expectedBytes)}
+				return unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, part.SizeBytes, expectedBytes)}
 			}
-			parts = append(parts, part)
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 func sumFileBytes(shard *meridianv1.ShardBackup) (sizeBytes int64) {
@@ -198,12 +169,13 @@ func sumFileBytes(shard *meridianv1.ShardBackup) (sizeBytes int64) {
 
 // partWriter is the shardWriter of a base.
 type partWriter struct {
-	store     archive.Store
-	base      *base
-	shard     uint32
-	list      fileList
-	pending   bytes.Buffer
-	partCount int64
+	ctx        context.Context
+	repository repository
+	base       *base
+	shard      uint32
+	list       fileList
+	pending    bytes.Buffer
+	partCount  int64
 }
 
 func (w *partWriter) writePart(path string, data []byte) error {
@@ -216,7 +188,7 @@ func (w *partWriter) writePart(path string, data []byte) error {
 
 func (w *partWriter) storePart() error {
 	w.partCount++
-	return w.store.CreateObject(w.base.getPartName(w.shard, w.partCount-1), w.pending.Next(basePartBytes))
+	return w.repository.createVerifiedObject(w.ctx, w.base.getPartName(w.shard, w.partCount-1), w.pending.Next(basePartBytes))
 }
 
 func (w *partWriter) finish() (_ []*meridianv1.BackupFile, err error) {
@@ -250,129 +222,27 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 	return r.part.Read(buffer)
 }
 
-// downloadShard writes the verified files that source has of shard to directory.
-func (r repository) downloadShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, directory string) error {
+// readShard passes each file that source has of shard to consume, in one or more parts, and verifies it afterwards.
+func (r repository) readShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, consume func(path string, data []byte) error) error {
 	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard, remainingBytes: sumFileBytes(shard)}
-	output := fileSetWriter{output: vfs.Default, directory: directory}
-	defer output.abandonFile()
 	read := func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		return readParts(io.LimitReader(input, listed.SizeBytes), consume)
 	}
-	if err := readVerifiedFiles(getShardDirectory("base "+source.id, shard.Cut.Shard), shard.Files, read, output.writePart); err != nil {
+	return readVerifiedFiles(getShardDirectory("base "+source.id, shard.Cut.Shard), shard.Files, read, consume)
+}
+
+// downloadShard writes the verified files that source has of shard to directory.
+func (r repository) downloadShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, directory string) error {
+	output := fileSetWriter{output: vfs.Default, directory: directory}
+	defer output.abandonFile()
+	if err := r.readShard(ctx, source, shard, output.writePart); err != nil {
 		return err
 	}
 	if err := output.finishFile(); err != nil {
 		return err
 	}
 	return verifyChecksums(source.manifest, directory)
-}
-
-// prune deletes what no restore to oldestTime or later needs, and what interrupted writes and bases have left.
-func (r repository) prune(oldestTime int64) error {
-	err := r.deleteObsoleteObjects(oldestTime)
-	for _, directory := range repositoryDirectories {
-		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
-	}
-	return err
-}
-
-func (r repository) deleteObsoleteObjects(oldestTime int64) error {
-	if oldestTime > 0 {
-		oldest, obsoleteIDs, err := r.findRetainedBase(oldestTime)
-		if err != nil {
-			return err
-		}
-		if oldest != nil {
-			for _, directory := range repositoryDirectories {
-				if err := r.deleteObjects(directory, func(name string) bool { return name < oldest.position.String() }); err != nil {
-					return err
-				}
-			}
-		}
-		for _, id := range obsoleteIDs {
-			// The manifest is deleted last, so that the next prune completes an interrupted deletion.
-			for _, directory := range []string{basePartDirectory, baseDirectory} {
-				if err := r.deleteObjects(directory, func(name string) bool { return strings.HasPrefix(name, id+".") }); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	manifests, err := r.listBases()
-	if err != nil || len(manifests) < supersedingBaseCount {
-		return err
-	}
-	return r.deleteObjects(basePartDirectory, func(name string) bool {
-		id, _, _ := strings.Cut(name, ".")
-		return base{id: id}.isSupersededBy(manifests) && !base{id: id}.hasManifestIn(manifests)
-	})
-}
-
-// findRetainedBase returns the newest base up to oldestTime that has all its objects and precedes another such base, or nil.
-// Two bases remain because probeParts reads no part in full, so it may accept a base with damaged content.
-// obsoleteIDs are the unusable bases between those two, if the later one is also up to oldestTime, so that no restore needs them.
-// A base whose manifest is in cold storage cannot be verified, so it is returned only if a later base is also up to oldestTime.
-func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []string, _ error) {
-	objects, err := r.listBases()
-	if err != nil {
-		return nil, nil, err
-	}
-	var laterBase *base
-	hasExpiredColdBase := false
-	// Parts and increments in cold storage are not lost, but laterBase must be readable.
-	ignoreColdStorage := func(err error) error {
-		if laterBase != nil && isColdStorageError(err) {
-			return nil
-		}
-		return err
-	}
-	for _, object := range slices.Backward(objects) {
-		candidate, err := r.readBase(object)
-		if err == nil {
-			if laterBase != nil && candidate.getTime() > oldestTime {
-				continue
-			}
-			if err = ignoreColdStorage(r.verifyBase(candidate)); err == nil {
-				err = ignoreColdStorage(r.probeParts(candidate))
-			}
-		}
-		switch {
-		case laterBase != nil && isColdStorageError(err):
-			if laterBase.getTime() <= oldestTime {
-				return candidate, obsoleteIDs, nil
-			}
-			isExpired, err := r.isStoredBefore(object, oldestTime, laterBase)
-			if err != nil || isExpired && hasExpiredColdBase {
-				return candidate, obsoleteIDs, err
-			}
-			hasExpiredColdBase = hasExpiredColdBase || isExpired
-		case errors.Is(err, errUnusable):
-			if laterBase != nil && laterBase.getTime() <= oldestTime {
-				obsoleteIDs = append(obsoleteIDs, candidate.id)
-			}
-		case err != nil || laterBase != nil:
-			return candidate, obsoleteIDs, err
-		default:
-			laterBase = candidate
-		}
-	}
-	return nil, nil, nil
-}
-
-// isStoredBefore reports whether object was stored before clusterTime. The store's clock may be behind, and must not shorten
-// the retention. The increment at the position of reference, which was stored before that base's cut, bounds the difference.
-func (r repository) isStoredBefore(object archive.Object, clusterTime int64, reference *base) (bool, error) {
-	// A bucket may truncate its times to seconds.
-	storeTime := object.ModificationTime + int64(time.Second)
-	if storeTime > clusterTime {
-		return false, nil
-	}
-	increments, err := r.listIncrements(reference.position)
-	if err != nil || len(increments) == 0 || increments[0].Name != reference.position.getIncrementName() {
-		return false, err
-	}
-	return storeTime-increments[0].ModificationTime+reference.getTime() <= clusterTime, nil
 }

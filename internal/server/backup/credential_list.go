@@ -39,6 +39,19 @@ func (v *clusterView) collectCredentialsAtAnyLeader(ctx context.Context) (listed
 	return listed, err
 }
 
+// removeLaterCredentials removes from listed, a listing after cuts, the credentials that were created after them. A creation
+// time is of another node's clock than a cut, so it does not decide for those in earlier, a listing before the cuts.
+func removeLaterCredentials(listed, earlier []*meridianv1.Credential, cuts []*meridianv1.ShardCut) []*meridianv1.Credential {
+	isEarlier := map[uint64]bool{}
+	for _, credential := range earlier {
+		isEarlier[credential.Id] = true
+	}
+	_, cutTime := getTimeRange(cuts)
+	return slices.DeleteFunc(listed, func(credential *meridianv1.Credential) bool {
+		return !isEarlier[credential.Id] && credential.CreateTime > cutTime
+	})
+}
+
 // mergeCredentials returns the union of lists, in order of creation.
 func mergeCredentials(lists ...[]*meridianv1.Credential) []*meridianv1.Credential {
 	merged := map[uint64]*meridianv1.Credential{}

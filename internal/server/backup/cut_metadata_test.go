@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/server/backup"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func hasValidCredential(manifest *meridianv1.BackupManifest, name string) bool {
@@ -142,16 +140,31 @@ func TestRestoreWarnsOfASealedContinuousBackupOfAnEarlierRelease(t *testing.T) {
 	}
 }
 
-// The listing must follow the cut to have every earlier revocation, and CreateTime is not of a shard's clock.
-func TestKnownIssueBackupHasACredentialCreatedAfterItsCut(t *testing.T) {
+func TestBackupHasNoCredentialCreatedAfterItsCut(t *testing.T) {
 	c := startCluster(t, localcluster.Options{ShardCount: 1})
 	const resumeReplyNumber = 3
 	manifest := c.backUpWithPause(resumeReplyNumber, func() {
 		c.run("credential", "create", "later", "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
 	})
-	var violation error
-	if hasValidCredential(manifest, "later") {
-		violation = errors.New("the backup has a credential that was created after its cut")
+	if hasValidCredential(manifest, "later") || len(manifest.Credentials) == 0 {
+		t.Fatalf("the credentials are %v, expected only those from before the cut", manifest.Credentials)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestUntilNamesATimeAfterTheLastListing(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	for _, name := range []string{"kept", "stolen"} {
+		c.run("credential", "create", name, "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+	}
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	listingTime := time.Now().UnixNano()
+	c.revokeCredential("stolen")
+	untilTime := c.waitUntilRestorable(location)
+	follower.stop()
+	requireNoError(t, backup.RemoveCredentialLists(c.ctx, location, listingTime))
+	manifest, output := runRestore(t, location, "--old-cluster-dead", formatUntil(untilTime))
+	if hasValidCredential(manifest, "stolen") || !hasValidCredential(manifest, "kept") || !strings.Contains(output, "could not list the credentials") {
+		t.Fatalf("the credentials are %v, expected kept without stolen, and a warning in:\n%s", manifest.Credentials, output)
+	}
 }

@@ -3,7 +3,9 @@ package backup
 import (
 	"bytes"
 	"context"
-	"log/slog"
+	"os"
+	"path"
+	"path/filepath"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -14,10 +16,29 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
+// openForEditing returns the latest point of location, and deletes its catalog, which would reveal an edit.
+func openForEditing(ctx context.Context, location string) (*RestorePoint, error) {
+	if err := os.RemoveAll(filepath.Join(location, catalogDirectory)); err != nil {
+		return nil, err
+	}
+	return FindRestorePoint(ctx, location, LatestTime)
+}
+
+// deleteObjects deletes those objects of directory that isSelected accepts by their name in it.
+func (r repository) deleteObjects(directory string, isSelected func(name string) bool) error {
+	objects, err := r.store.ListObjects(directory, "")
+	for _, object := range objects {
+		if err == nil && isSelected(path.Base(object.Name)) {
+			err = r.store.DeleteObject(object.Name)
+		}
+	}
+	return err
+}
+
 // SkewCuts replaces the increments after the newest base with one, whose cut has no entry of any shard but leadingShard.
 // It is what a follower would store if only that shard had answered late.
 func SkewCuts(ctx context.Context, location string, leadingShard uint32) error {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
+	point, err := openForEditing(ctx, location)
 	if err != nil {
 		return err
 	}
@@ -50,13 +71,16 @@ func ReadReaderID(ctx context.Context, location string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	state, err := repository{store}.readState()
-	return state.readerID, err
+	c, err := repository{store}.readNewestCatalog("")
+	if err != nil {
+		return 0, err
+	}
+	return c.ReaderID, nil
 }
 
-// RemoveShardEntries rewrites the increments after afterTime as if no replica of shard had answered.
-func RemoveShardEntries(ctx context.Context, location string, shard uint32, afterTime int64) error {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
+// editIncrements passes each increment after the newest base through editIncrement.
+func editIncrements(ctx context.Context, location string, editIncrement func(*meridianv1.BackupIncrement)) error {
+	point, err := openForEditing(ctx, location)
 	if err != nil {
 		return err
 	}
@@ -65,11 +89,7 @@ func RemoveShardEntries(ctx context.Context, location string, shard uint32, afte
 		if err != nil {
 			return err
 		}
-		if increment.CompleteTime <= afterTime {
-			continue
-		}
-		increment.Logs = slices.DeleteFunc(increment.Logs, func(log *meridianv1.ShardLog) bool { return log.Shard == shard })
-		increment.Cuts, increment.CompleteTime, increment.EndTime, increment.UnavailableShards = nil, 0, 0, []uint32{shard}
+		editIncrement(increment)
 		at, _ := parsePosition(object.Name)
 		if err := point.repository.store.DeleteObject(object.Name); err != nil {
 			return err
@@ -81,32 +101,36 @@ func RemoveShardEntries(ctx context.Context, location string, shard uint32, afte
 	return nil
 }
 
-// ReplaceRequestID rewrites the increments with newID in place of oldID, and returns the number of replacements.
-func ReplaceRequestID(ctx context.Context, location string, oldID, newID []byte) (replacedCount int, _ error) {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
-	if err != nil {
-		return 0, err
-	}
-	for _, object := range point.increments {
-		increment, err := point.repository.readIncrement(object)
-		if err != nil {
-			return 0, err
+// RemoveShardEntries rewrites the increments after afterTime as if no replica of shard had answered.
+func RemoveShardEntries(ctx context.Context, location string, shard uint32, afterTime int64) error {
+	return editIncrements(ctx, location, func(increment *meridianv1.BackupIncrement) {
+		if increment.CompleteTime > afterTime {
+			increment.Logs = slices.DeleteFunc(increment.Logs, func(log *meridianv1.ShardLog) bool { return log.Shard == shard })
+			increment.Cuts, increment.CompleteTime, increment.EndTime, increment.UnavailableShards = nil, 0, 0, []uint32{shard}
 		}
+	})
+}
+
+// RemoveCredentialLists rewrites the increments after afterTime as if no leader had listed the credentials.
+func RemoveCredentialLists(ctx context.Context, location string, afterTime int64) error {
+	return editIncrements(ctx, location, func(increment *meridianv1.BackupIncrement) {
+		if increment.CompleteTime > afterTime {
+			increment.Credentials, increment.LacksCredentials = nil, true
+		}
+	})
+}
+
+// ReplaceRequestID rewrites the increments with newID in place of oldID, and returns the number of replacements.
+func ReplaceRequestID(ctx context.Context, location string, oldID, newID []byte) (replacedCount int, err error) {
+	err = editIncrements(ctx, location, func(increment *meridianv1.BackupIncrement) {
 		for _, log := range increment.Logs {
 			for _, entry := range log.Entries {
 				replacedCount += bytes.Count(entry.Data, oldID)
 				entry.Data = bytes.ReplaceAll(entry.Data, oldID, newID)
 			}
 		}
-		at, _ := parsePosition(object.Name)
-		if err := point.repository.store.DeleteObject(object.Name); err != nil {
-			return 0, err
-		}
-		if _, err := point.repository.writeIncrement(at, increment); err != nil {
-			return 0, err
-		}
-	}
-	return replacedCount, nil
+	})
+	return replacedCount, err
 }
 
 type editedStream struct {
@@ -147,51 +171,13 @@ func (c *Cluster) EditReplies(addresses []string, editReply func(*meridianv1.Bac
 	return nil
 }
 
-// NewBaseTaker returns a function that makes one follower take a base of cluster in store, and reports whether that is complete.
-func NewBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) func() bool {
-	f := &follower{FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler)}, repository: repository{store}, reader: logReader{cluster: cluster}}
-	return func() bool { return f.takeBase(ctx, position{chain: 1}) != nil }
-}
-
-// NewPruningBaseTaker is NewBaseTaker with a later position for each base, and a retention that keeps only two bases.
-func NewPruningBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) func() bool {
-	f := &follower{FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler), Retention: 1}, repository: repository{store}, reader: logReader{cluster: cluster}}
-	last := position{chain: 1}
-	return func() bool {
-		last = last.getNext()
-		return f.takeBase(ctx, last) != nil
-	}
-}
-
-// DownloadBases verifies the files of every base with a manifest in store, and returns the sequences of their positions.
-func DownloadBases(ctx context.Context, store archive.Store, createDirectory func() string) (sequences []uint64, _ error) {
-	source := repository{store}
-	manifests, err := source.listBases()
-	if err != nil {
-		return nil, err
-	}
-	for _, manifest := range manifests {
-		stored, err := source.readBase(manifest)
-		if err != nil {
-			return nil, err
-		}
-		for _, shard := range stored.manifest.Shards {
-			if err := source.downloadShard(ctx, stored, shard, createDirectory()); err != nil {
-				return nil, err
-			}
-		}
-		sequences = append(sequences, stored.position.sequence)
-	}
-	return sequences, nil
-}
-
 // SetMaxPendingBytes replaces defaultMaxPendingBytes.
 func (o *ReplayOptions) SetMaxPendingBytes(maxBytes int) { o.maxPendingBytes = maxBytes }
 
 // SortLogsByShard rewrites the increments after afterTime with one log each, those of the highest shard first, as in
 // a catch-up in which the logs advance at unequal rates. Only the last has cuts, and only if keepsLastCut.
 func SortLogsByShard(ctx context.Context, location string, afterTime int64, keepsLastCut bool) error {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
+	point, err := openForEditing(ctx, location)
 	if err != nil {
 		return err
 	}
@@ -228,7 +214,7 @@ func SortLogsByShard(ctx context.Context, location string, afterTime int64, keep
 
 // EditNewestBase passes the manifest of the newest base at location through editManifest.
 func EditNewestBase(ctx context.Context, location string, editManifest func(*meridianv1.BackupManifest)) error {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
+	point, err := openForEditing(ctx, location)
 	if err != nil {
 		return err
 	}
@@ -236,12 +222,12 @@ func EditNewestBase(ctx context.Context, location string, editManifest func(*mer
 		return err
 	}
 	editManifest(point.base.manifest)
-	return point.repository.writeManifest(point.base)
+	return point.repository.writeManifest(ctx, point.base)
 }
 
 // ReplaceIncrements replaces the increments after the newest base with one that precedes its cut and has only listed.
 func ReplaceIncrements(ctx context.Context, location string, listed *meridianv1.CredentialList) error {
-	point, err := FindRestorePoint(ctx, location, LatestTime)
+	point, err := openForEditing(ctx, location)
 	if err != nil {
 		return err
 	}

@@ -60,8 +60,6 @@ type logReader struct {
 	cluster *Cluster
 	// view loses the leader of a shard when a call to it fails.
 	view *clusterView
-	// baseFormatVersion is that which a base would have had at the last increment with all leaders, or 0.
-	baseFormatVersion uint32
 	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
 	refreshTime time.Time
 	viewResults chan viewResult
@@ -98,10 +96,9 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	positions := r.getPositions(ctx, failures)
 	outage := cmp.Or(failures...)
 	if outage == nil {
-		outage = cmp.Or(verifyCoverage(cuts), verifyCoverage(positions))
-		r.baseFormatVersion = getCommonFormatVersion(positions)
+		outage = cmp.Or(verifyNodeVersions(cuts), verifyCoverage(cuts), verifyCoverage(positions))
 	}
-	if outage != nil && end == nil {
+	if outage != nil && end == nil || isPermanent(outage) {
 		return nil, cmp.Or(findError(failures, isPermanent), outage)
 	}
 	logs := r.readLogs(ctx, end, positions, failures)
@@ -121,14 +118,14 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	}) {
 		return increment, nil
 	}
-	credentials, err := r.view.collectCredentialsAtAnyLeader(ctx)
-	if err != nil {
-		// With cuts, the absent list would mean that no credential has changed.
-		return increment, fmt.Errorf("list the credentials: %w", err)
-	}
-	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{Credentials: credentials}
+	increment.Cuts = cuts
 	increment.CompleteTime, _ = getTimeRange(cuts)
 	_, increment.EndTime = getTimeRange(positions)
+	credentials, err := r.view.collectCredentialsAtAnyLeader(ctx)
+	if increment.LacksCredentials = err != nil; err != nil {
+		return increment, fmt.Errorf("list the credentials: %w", err)
+	}
+	increment.Credentials = &meridianv1.CredentialList{Credentials: credentials}
 	return increment, nil
 }
 
@@ -359,8 +356,37 @@ func (r *logReader) retainLogs(ctx context.Context, readerID uint64, end chainEn
 }
 
 // recordBackup tells the cluster that the backup has every action up to completeTime. The next call makes up for one that fails.
-func (n node) recordBackup(ctx context.Context, completeTime time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
+func (r *logReader) recordBackup(ctx context.Context, completeTime time.Time) {
+	if index := slices.IndexFunc(r.view.leaders, leader.isKnown); index >= 0 {
+		admin := meridianv1.NewAdminClient(r.view.leaders[index].connection)
+		r.notify(ctx, func(ctx context.Context) {
+			_, _ = admin.RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
+		})
+	}
+}
+
+// copyBase has connections of its own, so that its transfer does not delay the increments.
+func (r *logReader) copyBase(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
+	cluster := r.cluster.cloneCluster()
+	defer cluster.Close()
+	return cluster.copyShards(ctx, output)
+}
+
+// readTime returns the cluster's time, or 0 if no leader gives it.
+func (r *logReader) readTime(ctx context.Context) int64 {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	_, _ = meridianv1.NewAdminClient(n.connection).RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
+	view, err := r.cluster.findShards(ctx)
+	if err != nil {
+		return 0
+	}
+	for _, found := range view.leaders {
+		if !found.isKnown() {
+			continue
+		}
+		if cut, err := found.client.GetLogPosition(ctx, &meridianv1.GetLogPositionRequest{Shard: found.shard}); err == nil {
+			return cut.Time
+		}
+	}
+	return 0
 }

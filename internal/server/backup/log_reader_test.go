@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // fakeReplica has committed the entries up to commitIndex, and fails every call unless code is OK.
@@ -115,10 +114,10 @@ func TestGapWaitsForASilentNodeUpToATimeout(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				// The last health check must end within the test.
 				defer time.Sleep(2 * callTimeout)
-				f, log, startTime := new(follower), new(meridianv1.ShardLog), time.Now()
+				gaps, log, startTime := new(gapDetector), new(meridianv1.ShardLog), time.Now()
 				drained := silentReplica{fakeReplica: fakeReplica{commitIndex: 3}, resumeTime: startTime.Add(silenceDuration), isDisconnected: isDisconnected}
 				source, former := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}, node{client: drained, detector: &failureDetector{client: drained}}
-				for !f.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
+				for !gaps.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
 					time.Sleep(retryInterval)
 				}
 				if elapsed := time.Since(startTime); len(log.Entries) != expectedEntryCount || elapsed > maxGapTimeout+time.Second {
@@ -155,10 +154,10 @@ func (r partitionedReplica) ReadLog(ctx context.Context, request *meridianv1.Rea
 func TestGapWaitsForAPartitionedNodeUpToATimeout(t *testing.T) {
 	for partitionDuration, expectedEntryCount := range map[time.Duration]int{15 * time.Second: 3, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			f, log, startTime := new(follower), new(meridianv1.ShardLog), time.Now()
+			gaps, log, startTime := new(gapDetector), new(meridianv1.ShardLog), time.Now()
 			source := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}
 			former := node{client: partitionedReplica{fakeReplica{commitIndex: 3}, startTime.Add(partitionDuration)}}
-			for !f.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
+			for !gaps.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
 				time.Sleep(retryInterval)
 			}
 			if elapsed := time.Since(startTime); len(log.Entries) != expectedEntryCount || elapsed > maxGapTimeout+time.Second {
@@ -188,22 +187,10 @@ func readIncrementWithoutCredentials(t *testing.T) (*meridianv1.BackupIncrement,
 	return reader.readIncrement(t.Context(), chainEnd{1: {Shard: 1}})
 }
 
-func TestKnownIssueUntilCannotNameATimeAfterTheLastListing(t *testing.T) {
+func TestIncrementKeepsItsCutsIfTheCredentialListingFails(t *testing.T) {
 	increment, err := readIncrementWithoutCredentials(t)
-	if len(increment.GetLogs()) != 1 {
-		t.Fatalf("readIncrement returned %v and %v, expected one log", increment, err)
-	}
-	var violation error
-	if len(increment.Cuts) == 0 {
-		violation = errors.New("the increment has every entry, but no cut that --until could name")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestIncrementHasNoCutsIfTheCredentialListingFails(t *testing.T) {
-	increment, err := readIncrementWithoutCredentials(t)
-	if err == nil || len(increment.GetLogs()) != 1 || len(increment.Logs[0].Entries) != 5 || len(increment.Cuts) > 0 || increment.CompleteTime != 0 {
-		t.Fatalf("readIncrement returned %v and %v, expected 5 entries without cuts, and an error", increment, err)
+	if err == nil || len(increment.GetLogs()) != 1 || len(increment.Logs[0].Entries) != 5 || increment.CompleteTime != 10 || !increment.LacksCredentials {
+		t.Fatalf("readIncrement returned %v and %v, expected 5 entries with a cut and LacksCredentials, and an error", increment, err)
 	}
 }
 
@@ -214,7 +201,9 @@ type fakeRangeLeader struct {
 }
 
 func (l fakeRangeLeader) GetLogPosition(_ context.Context, request *meridianv1.GetLogPositionRequest, _ ...grpc.CallOption) (*meridianv1.ShardCut, error) {
-	return &meridianv1.ShardCut{Shard: request.Shard, FirstSlot: l.firstSlot, LastSlot: l.lastSlot, Index: l.commitIndex, Time: 10}, nil
+	cut := newTestCut(10)
+	cut.Shard, cut.FirstSlot, cut.LastSlot, cut.Index = request.Shard, l.firstSlot, l.lastSlot, l.commitIndex
+	return cut, nil
 }
 
 func TestIncrementKeepsItsCutsIfTheFirstLeaderIsLostAfterItsLogWasRead(t *testing.T) {

@@ -31,7 +31,6 @@ func (s *Service) GetLogPosition(ctx context.Context, request *meridianv1.GetLog
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	cut.NodeFormatVersion = server.ClusterVersion().Formats().Backup
 	return cut, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -28,7 +29,8 @@ import (
 const (
 	// In minFormatVersion, the nodes did not verify their files, and no increment has EntryDigest values.
 	minFormatVersion = 1
-	formatVersion    = 2
+	// From version 3 on, a continuous backup has a catalog, and an increment may have cuts and lack the credentials.
+	formatVersion    = 3
 	manifestFileName = "manifest.json"
 )
 
@@ -50,11 +52,9 @@ func digestManifest(encoded []byte) (string, error) {
 	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes())), err
 }
 
-// encodeManifest adds no digest in minFormatVersion, whose programs refuse an unknown field.
 func encodeManifest(manifest *meridianv1.BackupManifest) ([]byte, error) {
-	if manifest = manifest.CloneVT(); manifest.FormatVersion > minFormatVersion {
-		manifest.ManifestSha256 = digestPlaceholder
-	}
+	manifest = manifest.CloneVT()
+	manifest.ManifestSha256 = digestPlaceholder
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
 	if err != nil {
 		return nil, err
@@ -92,13 +92,14 @@ func verifyFormatVersion(version uint32) error {
 	return nil
 }
 
-// getCommonFormatVersion returns the newest version whose guarantees this program and the nodes that sent cuts all give.
-func getCommonFormatVersion(cuts []*meridianv1.ShardCut) uint32 {
-	version := uint32(formatVersion)
+// verifyNodeVersions returns a permanent error if one of cuts is from a node whose release lacks the guarantees of formatVersion.
+func verifyNodeVersions(cuts []*meridianv1.ShardCut) error {
 	for _, cut := range cuts {
-		version = min(version, cut.NodeFormatVersion)
+		if clusterversion.Version(cut.ClusterVersion) < clusterversion.FirstRolling {
+			return permanentError{fmt.Errorf("the leader of shard %d runs an earlier release: back it up with the binary of that release, or upgrade it", cut.Shard)}
+		}
 	}
-	return max(version, minFormatVersion)
+	return nil
 }
 
 func writeManifest(directory string, manifest *meridianv1.BackupManifest) error {

@@ -2,14 +2,13 @@ package backup
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestEveryDamagedBitOfAManifestIsDetected(t *testing.T) {
-	expected := newTestRepository(t).addParts(position{1, 0}, 10, formatVersion).manifest
+	expected := newTestBase(position{1, 0}, 10, formatVersion).manifest
 	expected.Credentials = []*meridianv1.Credential{{Name: "zone 1"}}
 	encoded, err := encodeManifest(expected)
 	if err != nil {
@@ -28,14 +27,14 @@ func TestEveryDamagedBitOfAManifestIsDetected(t *testing.T) {
 }
 
 func TestRestoreUsesAnEarlierBaseInsteadOfADamagedManifest(t *testing.T) {
-	r := newTestRepository(t)
-	intact, damaged := r.addBase(position{1, 0}, 10, formatVersion), r.addParts(position{1, 1}, 20, formatVersion)
-	r.addIncrement(position{1, 1}, 15)
-	r.addIncrement(position{1, 2}, 30)
-	encoded, err := encodeManifest(damaged.manifest)
-	r.requireNoError(errors.Join(err, r.store.CreateObject(damaged.getManifestName(), bytes.Replace(encoded, []byte("rows/table"), []byte("rows/tablg"), 1))))
-	point, err := FindRestorePoint(t.Context(), r.location, LatestTime)
-	if r.requireNoError(err); point.base.id != intact.id {
-		t.Fatalf("the restore uses base %s, expected %s", point.base.id, intact.id)
-	}
+	runSimulation(t, func(s *simulation) {
+		intact, damaged := s.addChain()
+		s.editObjects(func(content []byte) []byte {
+			return bytes.Replace(content, []byte("rows/table"), []byte("rows/tablg"), 1)
+		}, damaged.getManifestName())
+		point, err := s.readPoint(LatestTime, nil)
+		if s.requireNoError(err); point.base.id != intact.id {
+			s.Fatalf("the restore uses base %s, expected %s", point.base.id, intact.id)
+		}
+	})
 }

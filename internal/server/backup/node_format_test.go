@@ -6,12 +6,12 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
-func TestBackupOfNodesOfAnEarlierReleaseIsNotLabelledAsVerifiedByThem(t *testing.T) {
+func TestBackupRecordsTheClusterVersionAndRefusesEarlierReleases(t *testing.T) {
 	c := startCluster(t, localcluster.Options{ShardCount: 2})
-	c.mintMoney(1, 77)
 	credentials, err := c.LoadCredentials("operator")
 	requireNoError(t, err)
 	takeBackup := func(editReply func(*meridianv1.BackupReply)) (*meridianv1.BackupManifest, error) {
@@ -20,22 +20,17 @@ func TestBackupOfNodesOfAnEarlierReleaseIsNotLabelledAsVerifiedByThem(t *testing
 		requireNoError(t, cluster.EditReplies(c.Addresses(), editReply))
 		return cluster.BackUp(c.ctx, backup.Options{Directory: t.TempDir()})
 	}
-	eraseVersion := func(reply *meridianv1.BackupReply) {
-		if reply.Cut.GetShard() == 2 {
-			reply.Cut.NodeFormatVersion = 0
-		}
-	}
-	for expected, editReply := range map[uint32]func(*meridianv1.BackupReply){1: eraseVersion, 2: func(*meridianv1.BackupReply) {}} {
-		if manifest, err := takeBackup(editReply); err != nil || manifest.FormatVersion != expected {
-			t.Fatalf("format version %d with error %v, expected %d", manifest.GetFormatVersion(), err, expected)
-		}
+	manifest, err := takeBackup(func(*meridianv1.BackupReply) {})
+	requireNoError(t, err)
+	if manifest.Shards[0].Cut.ClusterVersion != uint32(clusterversion.Latest) || manifest.FormatVersion != clusterversion.Latest.Formats().Backup {
+		t.Fatalf("the manifest is %v, expected the formats of cluster version %d", manifest, clusterversion.Latest)
 	}
 	_, err = takeBackup(func(reply *meridianv1.BackupReply) {
-		if eraseVersion(reply); strings.HasSuffix(reply.Path, ".sst") && len(reply.Data) > 0 {
-			reply.Data[0] ^= 1
+		if reply.Cut.GetShard() == 2 {
+			reply.Cut.ClusterVersion = 0
 		}
 	})
-	if err == nil || !strings.Contains(err.Error(), "was damaged on the node") {
-		t.Fatalf("the backup of a damaged table returned %v, expected an error that names the damage", err)
+	if err == nil || !strings.Contains(err.Error(), "an earlier release") {
+		t.Fatalf("the backup of a node without a cluster version returned %v, expected a refusal", err)
 	}
 }

@@ -86,6 +86,7 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 		manifest.FormatVersion, err = formatVersion, r.replayPoint(p, manifest, options.OnProgress)
 	}
 	if err == nil {
+		r.applyRevocations(manifest.Credentials)
 		manifest.Shards, err = r.exportShards(options.Directory)
 	}
 	if err == nil && len(manifest.UnavailableShards) > 0 {
@@ -164,11 +165,13 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupMan
 	// The base's own times are of the backup machine's clock, and its credentials were listed after its cut.
 	manifest.CompleteTime, manifest.EndTime = getTimeRange(listCuts(manifest))
 	manifest.Credentials = point.selectCredentials(nil, &meridianv1.BackupIncrement{Credentials: &meridianv1.CredentialList{Credentials: manifest.Credentials}})
-	isBeyondCuts := point.completeCount == 0
+	isBeyondCuts, lacksCredentials := point.completeCount == 0, false
 	err := point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
 		r.addIncrement(increment)
 		if increment.Credentials != nil {
-			manifest.Credentials = point.selectCredentials(manifest.Credentials, increment)
+			manifest.Credentials, lacksCredentials = point.selectCredentials(manifest.Credentials, increment), false
+		} else if len(increment.Cuts) > 0 {
+			lacksCredentials = increment.LacksCredentials
 		}
 		if isBeyondCuts {
 			return false, r.applyIncompleteIncrement(increment, manifest)
@@ -189,6 +192,9 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupMan
 	})
 	if err != nil {
 		return err
+	}
+	if lacksCredentials {
+		point.Warnings = append(point.Warnings, errors.New("the backup could not list the credentials at this time, so the restore lacks any that were created since its last listing"))
 	}
 	return r.completeCut()
 }

@@ -26,3 +26,16 @@ func (p *RestorePoint) selectCredentials(previous []*meridianv1.Credential, incr
 	}
 	return listed
 }
+
+// applyRevocations marks those of credentials as revoked whose revocation a shard has executed, which may follow the last listing.
+func (r *replay) applyRevocations(credentials []*meridianv1.Credential) {
+	isRevoked := map[uint64]bool{}
+	for _, shard := range r.shards {
+		for _, id := range shard.state.RevokedCredentialIDs {
+			isRevoked[id] = true
+		}
+	}
+	for _, credential := range credentials {
+		credential.Revoked = credential.Revoked || isRevoked[credential.Id]
+	}
+}

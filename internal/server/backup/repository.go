@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -15,15 +14,23 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-// The directories of a repository. The name of each object starts with a position.
+// The directories of a repository. Except in catalogDirectory, the name of each object starts with a position.
 const (
+	catalogDirectory   = "catalog"
 	incrementDirectory = "increments"
 	baseDirectory      = "bases"
 	basePartDirectory  = "base-parts"
 	baseSuffix         = ".json"
 )
+
+// repositoryDirectories is in the order of deletion. Without its manifest, a base needs neither its parts nor its increments.
+var repositoryDirectories = []string{baseDirectory, incrementDirectory, basePartDirectory, catalogDirectory}
+
+// concurrentRequestCount objects are read or deleted at a time.
+const concurrentRequestCount = 16
 
 // position identifies an increment. A chain is a sequence of increments with no gap in any shard's log.
 type position struct{ chain, sequence uint64 }
@@ -33,6 +40,19 @@ const positionFormat = "%06d-%012d"
 func (p position) String() string { return fmt.Sprintf(positionFormat, p.chain, p.sequence) }
 
 func (p position) getNext() position { return position{p.chain, p.sequence + 1} }
+
+func (p position) isBefore(other position) bool {
+	return p.chain < other.chain || p.chain == other.chain && p.sequence < other.sequence
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p position) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *position) UnmarshalText(text []byte) (err error) {
+	*p, err = parsePosition(string(text))
+	return err
+}
 
 func (p position) getIncrementName() string { return path.Join(incrementDirectory, p.String()) }
 
@@ -49,6 +69,10 @@ type unusableError struct{ error }
 
 func (unusableError) Is(target error) bool { return target == errUnusable }
 
+func newMissingObjectError(name string) error {
+	return unusableError{fmt.Errorf("%s is missing", name)}
+}
+
 // repository is the store of one cluster's continuous backup. No object in it is ever changed.
 type repository struct{ store archive.Store }
 
@@ -58,8 +82,8 @@ type base struct {
 	id       string
 	position position
 	manifest *meridianv1.BackupManifest
-	// isManifestInDoubt is true after a failed write of the manifest that the store may still complete, at any later time.
-	isManifestInDoubt bool
+	// checksum is the SHA-256 digest of the manifest's object.
+	checksum []byte
 }
 
 func (b base) getManifestName() string { return path.Join(baseDirectory, b.id+baseSuffix) }
@@ -84,19 +108,20 @@ func (r repository) readObject(object archive.Object) ([]byte, error) {
 		return nil, nil
 	}
 	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
-	if err := r.readRange(object.Name, 0, object.SizeBytes, content); err != nil {
+	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
+		if err = fmt.Errorf("read %s: %w", object.Name, err); errors.Is(err, fs.ErrNotExist) || errors.Is(err, history.ErrTruncatedObject) {
+			return nil, unusableError{err}
+		}
 		return nil, err
 	}
 	return content.Bytes(), nil
 }
 
-func (r repository) readRange(name string, offset, length int64, output io.Writer) error {
-	err := r.store.ReadObject(name, offset, length, output)
-	if err == nil {
-		return nil
-	}
-	if err = fmt.Errorf("read %s: %w", name, err); errors.Is(err, fs.ErrNotExist) {
-		return unusableError{err}
+// verifyContent returns an error unless the object with name can be read and has the expected content.
+func (r repository) verifyContent(name string, expected []byte) error {
+	actual, err := r.readObject(archive.Object{Name: name, SizeBytes: int64(len(expected))})
+	if err == nil && !bytes.Equal(actual, expected) {
+		return unusableError{fmt.Errorf("%s is damaged: it does not have the content that was written", name)}
 	}
 	return err
 }
@@ -110,10 +135,16 @@ func (r repository) listBases() ([]archive.Object, error) {
 	}), err
 }
 
+// parseBaseName returns the base, without its manifest, of an object of listBases.
+func parseBaseName(name string) *base {
+	found := &base{id: strings.TrimSuffix(path.Base(name), baseSuffix)}
+	found.position, _ = parsePosition(name)
+	return found
+}
+
 // readBase returns the base of an object of listBases, also with an error, and then without its manifest.
 func (r repository) readBase(object archive.Object) (*base, error) {
-	found := &base{id: strings.TrimSuffix(path.Base(object.Name), baseSuffix)}
-	found.position, _ = parsePosition(object.Name)
+	found := parseBaseName(object.Name)
 	encoded, err := r.readObject(object)
 	if err != nil {
 		return found, err
@@ -121,6 +152,8 @@ func (r repository) readBase(object archive.Object) (*base, error) {
 	if found.manifest, err = decodeManifest(encoded); err != nil {
 		return found, unusableError{fmt.Errorf("%s: %w", object.Name, err)}
 	}
+	checksum := sha256.Sum256(encoded)
+	found.checksum = checksum[:]
 	return found, nil
 }
 
@@ -135,25 +168,17 @@ func (r repository) listIncrements(first position) ([]archive.Object, error) {
 	}), err
 }
 
-// writeIncrement stores the S2 block of increment after that block's SHA-256 digest, and returns that content.
+// writeIncrement returns the content of the object that it has created.
 func (r repository) writeIncrement(at position, increment *meridianv1.BackupIncrement) ([]byte, error) {
 	encoded, err := increment.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, sha256.Size+s2.MaxEncodedLen(len(encoded)))
-	block := s2.Encode(content[sha256.Size:], encoded)
-	digest := sha256.Sum256(block)
-	content = content[:copy(content, digest[:])+len(block)]
+	content := encodeObject(encoded)
 	if err := r.store.CreateObject(at.getIncrementName(), content); err != nil {
 		return nil, fmt.Errorf("write %s: %w", at.getIncrementName(), err)
 	}
 	return content, nil
-}
-
-// readIncrementDigest returns the digest with which an increment starts.
-func (r repository) readIncrementDigest(at position) ([]byte, error) {
-	return r.readObject(archive.Object{Name: at.getIncrementName(), SizeBytes: sha256.Size})
 }
 
 func (r repository) readIncrement(object archive.Object) (*meridianv1.BackupIncrement, error) {
@@ -161,36 +186,44 @@ func (r repository) readIncrement(object archive.Object) (*meridianv1.BackupIncr
 	if err != nil {
 		return nil, err
 	}
-	increment, err := decodeIncrement(content)
-	if err != nil {
-		return nil, unusableError{fmt.Errorf("%s: %w", object.Name, err)}
-	}
-	if err := verifyFormatVersion(increment.FormatVersion); err != nil {
-		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
-	}
-	return increment, nil
+	return decodeIncrement(object.Name, content)
 }
 
-func decodeIncrement(content []byte) (*meridianv1.BackupIncrement, error) {
-	block := content[min(sha256.Size, len(content)):]
-	if digest := sha256.Sum256(block); !bytes.HasPrefix(content, digest[:]) {
-		return nil, errors.New("the object is damaged: its content does not have its SHA-256 digest")
-	}
-	encoded, err := s2.Decode(nil, block)
+func decodeIncrement(name string, content []byte) (*meridianv1.BackupIncrement, error) {
+	encoded, err := decodeObject(content)
 	increment := new(meridianv1.BackupIncrement)
 	if err == nil {
 		err = increment.UnmarshalVT(encoded)
 	}
-	return increment, err
+	if err != nil {
+		return nil, unusableError{fmt.Errorf("%s: %w", name, err)}
+	}
+	if err := verifyFormatVersion(increment.FormatVersion); err != nil {
+		return nil, permanentError{fmt.Errorf("%s: %w", name, err)}
+	}
+	return increment, nil
 }
 
-// deleteObjects deletes those objects of directory that isObsolete accepts by their name in it, oldest first.
-func (r repository) deleteObjects(directory string, isObsolete func(name string) bool) error {
-	objects, err := r.store.ListObjects(directory, "")
-	for _, object := range objects {
-		if _, nameError := parsePosition(object.Name); err == nil && nameError == nil && isObsolete(path.Base(object.Name)) {
-			err = r.store.DeleteObject(object.Name)
-		}
+// newIncrementRecord describes a run of one increment, whose object has content. It has no state.
+func newIncrementRecord(at position, increment *meridianv1.BackupIncrement, content []byte) record {
+	return record{
+		First: at, Last: at, Checksum: checksumIncrement(at, content), SizeBytes: int64(len(content)),
+		StartTime: increment.CompleteTime, EndTime: increment.CompleteTime,
 	}
-	return err
+}
+
+// encodeObject returns the S2 block of data, after that block's SHA-256 digest.
+func encodeObject(data []byte) []byte {
+	content := make([]byte, sha256.Size+s2.MaxEncodedLen(len(data)))
+	block := s2.Encode(content[sha256.Size:], data)
+	digest := sha256.Sum256(block)
+	return content[:copy(content, digest[:])+len(block)]
+}
+
+func decodeObject(content []byte) ([]byte, error) {
+	block := content[min(sha256.Size, len(content)):]
+	if digest := sha256.Sum256(block); !bytes.HasPrefix(content, digest[:]) {
+		return nil, errors.New("the object is damaged: its content does not have its SHA-256 digest")
+	}
+	return s2.Decode(nil, block)
 }

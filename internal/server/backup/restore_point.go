@@ -33,7 +33,9 @@ type RestorePoint struct {
 	Warnings []error
 
 	repository repository
-	untilTime  int64
+	// catalog is empty if the location has none. A restore verifies what it reads, so it does not use the recorded states.
+	catalog   *catalog
+	untilTime int64
 	replayPlan
 	// unusableBases holds, by ID, the errors of the bases with a missing or damaged object.
 	unusableBases map[string]error
@@ -61,7 +63,7 @@ type replayPlan struct {
 func OpenRestoreStore(ctx context.Context, location string) (archive.Store, error) {
 	store, err := archive.OpenStore(ctx, location)
 	if err == nil && archive.IsBucketURL(location) {
-		store = retryingStore{store, ctx}
+		store = newRetryingStore(ctx, store)
 	}
 	return store, err
 }
@@ -77,7 +79,11 @@ func FindRestorePoint(ctx context.Context, location string, untilTime int64) (*R
 
 func findRestorePointIn(ctx context.Context, store archive.Store, untilTime int64) (*RestorePoint, error) {
 	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
-	point.repository.store = retryingStore{newDamageDetectingStore(store), ctx}
+	point.repository.store = newRetryingStore(ctx, store)
+	var err error
+	if point.catalog, err = point.repository.readNewestCatalog(""); err != nil {
+		return nil, err
+	}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
 	}
@@ -98,20 +104,25 @@ func (p *RestorePoint) selectPlan() error {
 	if err != nil {
 		return err
 	}
-	// nextBase is the oldest after untilTime, and skipped the newest that is unusable.
-	var nextBase, skipped *base
+	// nextTime is that of the oldest base after untilTime, and skipped is the newest that is unusable.
+	var nextTime int64
+	var skipped *base
 	var best replayPlan
 	plannedChain := uint64(math.MaxUint64)
 	for _, object := range slices.Backward(objects) {
 		if at, _ := parsePosition(object.Name); at.chain == plannedChain {
 			continue
 		}
+		if recorded := p.catalog.findRecord(parseBaseName(object.Name).id); recorded != nil && recorded.EndTime > p.untilTime {
+			nextTime = recorded.EndTime
+			continue
+		}
 		candidate, err := p.repository.readBase(object)
 		if err == nil && candidate.getTime() > p.untilTime {
-			nextBase = candidate
+			nextTime = candidate.getTime()
 			continue
 		} else if err == nil {
-			err = cmp.Or(p.unusableBases[candidate.id], p.repository.verifyBase(candidate))
+			err = p.verifyBase(candidate)
 		}
 		if errors.Is(err, errUnusable) {
 			p.skipBase(candidate, err)
@@ -132,20 +143,27 @@ func (p *RestorePoint) selectPlan() error {
 		}
 	}
 	p.replayPlan = best
-	return p.verifyPlan(nextBase, skipped)
+	return p.verifyPlan(nextTime, skipped)
 }
 
-// verifyPlan returns an error unless the plan reaches untilTime. Its arguments are those of selectPlan, and may be nil.
-func (p *RestorePoint) verifyPlan(nextBase, skipped *base) error {
+func (p *RestorePoint) verifyBase(candidate *base) error {
+	if err := cmp.Or(p.unusableBases[candidate.id], p.repository.verifyParts(candidate)); err != nil {
+		return err
+	}
+	return p.repository.verifyBasePosition(candidate)
+}
+
+// verifyPlan returns an error unless the plan reaches untilTime. Its arguments are those of selectPlan, and may be 0 and nil.
+func (p *RestorePoint) verifyPlan(nextTime int64, skipped *base) error {
 	var baseError error
 	if skipped != nil && (p.base == nil || skipped.position.chain > p.base.position.chain) {
 		baseError = p.unusableBases[skipped.id]
 	}
 	switch {
-	case p.base == nil && nextBase == nil:
+	case p.base == nil && nextTime == 0:
 		return cmp.Or(baseError, errors.New("the location has no complete base: it is not a complete backup"))
 	case p.base == nil:
-		return errors.Join(baseError, fmt.Errorf("the earliest time that can be restored is %s", formatExactTime(nextBase.getTime())))
+		return errors.Join(baseError, fmt.Errorf("the earliest time that can be restored is %s", formatExactTime(nextTime)))
 	case p.untilTime <= p.latestTime:
 		return nil
 	case baseError != nil:
@@ -155,8 +173,8 @@ func (p *RestorePoint) verifyPlan(nextBase, skipped *base) error {
 			p.Warnings = append(p.Warnings, fmt.Errorf("the backup has a gap after %s, and no base after that", FormatTime(p.latestTime)))
 		}
 		return nil
-	case nextBase != nil:
-		return errors.Join(p.tailError, fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextBase.getTime())))
+	case nextTime != 0:
+		return errors.Join(p.tailError, fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextTime)))
 	}
 	return errors.Join(p.tailError, fmt.Errorf("the latest time that can be restored is %s", formatExactTime(p.latestTime)))
 }
@@ -170,6 +188,13 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 	nextChain := position{chain: source.position.chain + 1}.getIncrementName()
 	if index := slices.IndexFunc(plan.increments, func(object archive.Object) bool { return object.Name >= nextChain }); index >= 0 {
 		plan.increments, plan.hasLaterChain = plan.increments[:index], true
+	}
+	if index := findLastIndex(p.catalog.Runs, func(run record) bool { return run.Last.chain == source.position.chain }); index >= 0 {
+		// Only the catalog shows that the last increments are lost. The read of this object fails.
+		last := p.catalog.Runs[index].Last
+		if count := len(plan.increments); source.position.isBefore(last) && (count == 0 || plan.increments[count-1].Name < last.getIncrementName()) {
+			plan.increments = append(plan.increments, archive.Object{Name: last.getIncrementName(), SizeBytes: 1})
+		}
 	}
 	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime
 	if !isLatest {
@@ -202,11 +227,15 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 // trimUnreadableTail removes the last of increments whose first read fails, if an earlier one reaches untilTime. The replay ends there at the latest.
 func (p *RestorePoint) trimUnreadableTail(increments []archive.Object) []archive.Object {
 	for index, object := range slices.Backward(increments) {
+		// A store that is down fails every read.
+		if len(increments)-index > maxRunLength {
+			break
+		}
 		increment, err := p.repository.disableRetries().readIncrement(object)
-		if errors.Is(err, errObjectFailure) || errors.Is(err, errUnusable) || err == nil && len(increment.Cuts) == 0 {
+		if err != nil || len(increment.Cuts) == 0 {
 			continue
 		}
-		if err == nil && increment.CompleteTime >= p.untilTime {
+		if increment.CompleteTime >= p.untilTime {
 			return increments[:index+1]
 		}
 		break
@@ -237,7 +266,7 @@ func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupI
 		read := <-results[0]
 		results = results[1:]
 		if expected = expected.getNext(); object.Name != expected.getIncrementName() {
-			read.err = newMissingIncrementError(expected)
+			read.err = newMissingObjectError(expected.getIncrementName())
 		} else if read.err == nil && read.increment.ClusterId != p.ClusterID {
 			read.err = unusableError{fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)}
 		}

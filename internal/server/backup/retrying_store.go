@@ -2,40 +2,52 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-// retryingStore repeats a failed read or listing, so that a short outage of the store does not end a restore.
-type retryingStore struct {
+// errUnreadable is an errUnusable that may be temporary.
+var errUnreadable = unusableError{errors.New("the object is damaged, or the store is down")}
+
+// readRetryingStore repeats a failed read for retryTimeout, and then returns errUnreadable. A store that verifies its own
+// checksums, or has lost an object's content, fails each read of it with the errors of an outage.
+type readRetryingStore struct {
 	archive.Store
 	ctx context.Context
+	// verifyStore, if set, tells those apart. A read that fails while it fails too is not repeated, and is not errUnreadable.
+	verifyStore func() error
+	// failureTime is that of the first failure since the last answer, or nil. The timeout of a read counts from it, so that
+	// consecutive unreadable objects take one timeout together.
+	failureTime atomic.Pointer[time.Time]
 }
 
-// readRetryingStore is a retryingStore that repeats neither listings nor reads that the store has refused.
-type readRetryingStore retryingStore
+// retryingStore also repeats a failed listing, so that a short outage of the store does not end a restore.
+type retryingStore struct{ *readRetryingStore }
 
-// ReadObject implements archive.Store.
-func (s readRetryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	return retryingStore(s).retryRead(objectRange{name, offset, length}, output, isConfigurationError)
+func newRetryingStore(ctx context.Context, store archive.Store) retryingStore {
+	return retryingStore{&readRetryingStore{Store: store, ctx: ctx}}
 }
+
+func (s *readRetryingStore) getInnerStore() archive.Store { return s.Store }
 
 // disableRetries returns a copy of r that does not repeat failed calls.
 func (r repository) disableRetries() repository {
-	switch store := r.store.(type) {
-	case retryingStore:
-		return repository{store.Store}
-	case readRetryingStore:
-		return repository{store.Store}
+	if store, isRetrying := r.store.(interface{ getInnerStore() archive.Store }); isRetrying {
+		return repository{store.getInnerStore()}
 	}
 	return r
 }
@@ -67,9 +79,18 @@ func isColdStorageError(err error) bool {
 }
 
 // ListObjects implements archive.Store.
-func (s retryingStore) ListObjects(directory, startAfter string) (objects []archive.Object, err error) {
+func (s retryingStore) ListObjects(directory, startAfter string) ([]archive.Object, error) {
+	return s.retryListing(func() ([]archive.Object, error) { return s.Store.ListObjects(directory, startAfter) })
+}
+
+// ListObjectsWithPrefix implements archive.Store.
+func (s retryingStore) ListObjectsWithPrefix(prefix string) ([]archive.Object, error) {
+	return s.retryListing(func() ([]archive.Object, error) { return s.Store.ListObjectsWithPrefix(prefix) })
+}
+
+func (s retryingStore) retryListing(list func() ([]archive.Object, error)) (objects []archive.Object, err error) {
 	err = retryAttempt(s.ctx, func() (err error) {
-		if objects, err = s.Store.ListObjects(directory, startAfter); isConfigurationError(err) {
+		if objects, err = list(); isConfigurationError(err) {
 			return permanentError{err}
 		}
 		return err
@@ -78,30 +99,42 @@ func (s retryingStore) ListObjects(directory, startAfter string) (objects []arch
 }
 
 // ReadObject implements archive.Store.
-func (s retryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	return s.retryRead(objectRange{name, offset, length}, output, func(err error) bool { return errors.Is(err, fs.ErrPermission) })
+func (s *readRetryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	var deadline time.Time
+	for isLast := false; ; {
+		content, err := s.readResuming(name, offset, length)
+		isRefused := isColdStorageError(err) || s.verifyStore == nil && errors.Is(err, fs.ErrPermission)
+		if err == nil || isRefused || errors.Is(err, fs.ErrNotExist) || errors.Is(err, history.ErrTruncatedObject) {
+			if s.failureTime.Store(nil); err == nil {
+				_, err = output.Write(content)
+			}
+			return err
+		}
+		if isLast && (s.verifyStore != nil || !isConfigurationError(err)) {
+			return fmt.Errorf("%w: reads have failed for %v: %w", errUnreadable, retryTimeout, err)
+		} else if isLast {
+			return err
+		}
+		now, isFirst := time.Now(), deadline.IsZero()
+		if isFirst {
+			s.failureTime.CompareAndSwap(nil, &now)
+			deadline = cmp.Or(s.failureTime.Load(), &now).Add(retryTimeout)
+		}
+		isLast = !now.Before(deadline)
+		if (isFirst || isLast) && s.verifyStore != nil && s.verifyStore() != nil || !isLast && sleepFor(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
-// retryRead repeats a failed read, unless the object is missing or unusable, or isRefusal accepts the error.
-func (s retryingStore) retryRead(requested objectRange, output io.Writer, isRefusal func(error) bool) (err error) {
-	var content bytes.Buffer
-	attemptCount := 0
-	attemptRead := func() error {
-		attemptCount++
-		content.Reset()
-		err = s.Store.ReadObject(requested.name, requested.offset, requested.length, &content)
-		if errors.Is(err, fs.ErrNotExist) || isRefusal(err) || errors.Is(err, errUnusable) {
-			return nil
+// readResuming resumes an aborted transfer while that makes progress, so that an unreliable link does not make a large object unreadable.
+func (s *readRetryingStore) readResuming(name string, offset, length int64) ([]byte, error) {
+	content := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	for {
+		startBytes := int64(content.Len())
+		err := s.Store.ReadObject(name, offset+startBytes, length-startBytes, content)
+		if endBytes := int64(content.Len()); err == nil || endBytes == startBytes || endBytes >= length {
+			return content.Bytes(), err
 		}
-		return err
 	}
-	_ = retryAttempt(s.ctx, attemptRead)
-	// Reads that stall exceed retryTimeout with fewer failures than errUnreadable requires.
-	for attemptCount < minReadFailureCount && errors.Is(err, errObjectFailure) && s.ctx.Err() == nil {
-		_ = attemptRead()
-	}
-	if err == nil {
-		_, err = content.WriteTo(output)
-	}
-	return err
 }

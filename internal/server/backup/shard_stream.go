@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -19,8 +18,6 @@ import (
 const (
 	// keepaliveInterval is the time between two messages that only show that their sender runs.
 	keepaliveInterval = 2 * time.Second
-	// keepaliveHeader is in the response headers of a node that accepts BACKUP_STEP_KEEPALIVE. One of a3c38c8 or earlier fails the call at that step.
-	keepaliveHeader = "meridian-backup-keepalive"
 	// streamIdleTimeout ends the backup of a client that sends nothing. It is below retryTimeout, so that the next
 	// backup outlasts a paused one.
 	streamIdleTimeout = 20 * time.Second
@@ -39,9 +36,6 @@ type shardStream struct {
 
 // BackUpShard implements meridianv1.BackupsServer.
 func (s *Service) BackUpShard(stream meridianv1.Backups_BackUpShardServer) error {
-	if err := stream.SendHeader(metadata.Pairs(keepaliveHeader, "true")); err != nil {
-		return err
-	}
 	return serveShardStream(stream, streamIdleTimeout, s.runBackupSteps)
 }
 
@@ -120,9 +114,7 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 	steps := []func(reply *meridianv1.BackupReply) error{
 		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
 		func(reply *meridianv1.BackupReply) (err error) {
-			if reply.Cut, err = awaitCallback(ctx, backup.Cut); err == nil {
-				reply.Cut.NodeFormatVersion = server.ClusterVersion().Formats().Backup
-			}
+			reply.Cut, err = awaitCallback(ctx, backup.Cut)
 			return err
 		},
 		func(*meridianv1.BackupReply) (err error) {

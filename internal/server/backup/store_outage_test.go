@@ -16,16 +16,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
 var errInjectedOutage = errors.New("injected outage")
-
-type unavailableStore struct{ archive.Store }
-
-func (unavailableStore) ListObjects(string, string) ([]archive.Object, error) {
-	return nil, errInjectedOutage
-}
 
 // fakeNode refuses connections while isDown is set. Its status lists only itself.
 type fakeNode struct {
@@ -45,8 +38,8 @@ func (n *fakeNode) GetStatus(context.Context, *meridianv1.GetStatusRequest) (*me
 	return &meridianv1.ClusterStatus{Nodes: []*meridianv1.NodeStatus{{Id: 1, Location: &meridianv1.NodeLocation{ClientAddress: fakeNodeAddress}}}}, nil
 }
 
-// newFollowerInStoreOutage returns a follower with an in-memory connection to n, which its view lacks.
-func newFollowerInStoreOutage(t *testing.T, n *fakeNode) *follower {
+// newFakeNodeReader returns a reader with an in-memory connection to n, which its view lacks.
+func newFakeNodeReader(t *testing.T, n *fakeNode) *logReader {
 	listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 	meridianv1.RegisterBackupsServer(server, n)
 	meridianv1.RegisterClusterServer(server, n)
@@ -65,23 +58,28 @@ func newFollowerInStoreOutage(t *testing.T, n *fakeNode) *follower {
 	cluster := NewCluster(&client.Credentials{Addresses: []string{fakeNodeAddress}})
 	cluster.connections[fakeNodeAddress] = connection
 	t.Cleanup(cluster.Close)
-	return &follower{
-		FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler)}, repository: repository{unavailableStore{}},
-		reader: logReader{cluster: cluster, view: &clusterView{}}, storedState: storedState{readerID: 1, end: chainEnd{}},
-	}
+	return &logReader{cluster: cluster, view: &clusterView{}}
 }
 
-func startFollowerLoop(t *testing.T, f *follower) {
-	f.reader.notifications.Go(func() { _, _ = f.run(t.Context(), t.Context()) })
-	t.Cleanup(f.reader.notifications.Wait)
+// startFollowerInStoreOutage runs a follower with a known end of its chain, whose store fails every listing.
+func startFollowerInStoreOutage(t *testing.T, reader *logReader) {
+	store := newMemoryStore().newClient(failCalls(operationList, errInjectedOutage, ""))
+	f := newFollower(FollowOptions{Logger: slog.New(slog.DiscardHandler)}, reader, "own", store)
+	f.writer.role, f.writer.end = roleWriter, chainEnd{}
+	reader.notifications.Go(func() {
+		for sleepFor(t.Context(), retryInterval) == nil {
+			_, _ = f.advance(t.Context(), t.Context())
+		}
+	})
+	t.Cleanup(reader.notifications.Wait)
 }
 
 func TestFollowerFindsANewNodeDuringAStoreOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		added := &fakeNode{}
-		f := newFollowerInStoreOutage(t, added)
-		f.reader.refreshTime = time.Now().Add(topologyInterval)
-		startFollowerLoop(t, f)
+		reader := newFakeNodeReader(t, added)
+		reader.refreshTime = time.Now().Add(topologyInterval)
+		startFollowerInStoreOutage(t, reader)
 		if time.Sleep(topologyInterval + incrementInterval); !added.isRetainingLogs.Load() {
 			t.Fatalf("the new node got no call of RetainLogs within %v of simulated time", topologyInterval+incrementInterval)
 		}
@@ -92,13 +90,13 @@ func TestFollowerReconnectsToARestartedNodeDuringAStoreOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		restarted := &fakeNode{}
 		restarted.isDown.Store(true)
-		f := newFollowerInStoreOutage(t, restarted)
-		known, err := f.reader.cluster.connect(fakeNodeAddress)
+		reader := newFakeNodeReader(t, restarted)
+		known, err := reader.cluster.connect(fakeNodeAddress)
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.reader.view.nodes = []node{known}
-		startFollowerLoop(t, f)
+		reader.view.nodes = []node{known}
+		startFollowerInStoreOutage(t, reader)
 		time.Sleep(10*topologyInterval + topologyInterval/2)
 		restarted.isDown.Store(false)
 		if time.Sleep(incrementInterval); !restarted.isRetainingLogs.Load() {

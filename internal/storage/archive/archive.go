@@ -47,6 +47,8 @@ type Store interface {
 	CreateObject(name string, content []byte) error
 	// ListObjects returns the objects in directory whose names, with the directory, are above startAfter, in order.
 	ListObjects(directory, startAfter string) ([]Object, error)
+	// ListObjectsWithPrefix returns the objects whose names start with prefix, and have no further slash, in order.
+	ListObjectsWithPrefix(prefix string) ([]Object, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(name string) error
 	// DeleteAbandonedFiles deletes the temporary files that interrupted writes have left in directory. Only a store
@@ -114,11 +116,9 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 	archiver.Archive = &history.Archive{
 		Store: store, IsRedundant: config.IsRedundant,
 		ListObjectNames: func(prefix string) (names []string, _ error) {
-			objects, err := store.ListObjects("", prefix)
+			objects, err := store.ListObjectsWithPrefix(prefix)
 			for _, object := range objects {
-				if strings.HasPrefix(object.Name, prefix) {
-					names = append(names, object.Name)
-				}
+				names = append(names, object.Name)
 			}
 			return names, err
 		},

@@ -187,11 +187,22 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	return describeError(ctx, err)
 }
 
-// ListObjects implements Store. It relies neither on the order of a listing nor on its start-after parameter.
-func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
+// ListObjects implements Store.
+func (b *bucketStore) ListObjects(directory, startAfter string) ([]Object, error) {
+	return b.listObjects(directory, "", startAfter)
+}
+
+// ListObjectsWithPrefix implements Store.
+func (b *bucketStore) ListObjectsWithPrefix(prefix string) ([]Object, error) {
+	directory, namePrefix := path.Split(prefix)
+	return b.listObjects(directory, namePrefix, "")
+}
+
+// listObjects relies neither on the order of a listing nor on its start-after parameter.
+func (b *bucketStore) listObjects(directory, namePrefix, startAfter string) (objects []Object, _ error) {
 	ctx, noteProgress, cancel := b.newTransferContext(0)
 	defer cancel()
-	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, directory)+"/", "/")}
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, directory)+"/", "/") + namePrefix}
 	if startAfter != "" {
 		options.StartAfter = path.Join(b.prefix, startAfter)
 	}

@@ -98,7 +98,17 @@ func (d *directoryStore) ReadObject(name string, offset, length int64, output io
 }
 
 // ListObjects implements Store.
-func (d *directoryStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
+func (d *directoryStore) ListObjects(directory, startAfter string) ([]Object, error) {
+	return d.listObjects(directory, "", startAfter)
+}
+
+// ListObjectsWithPrefix implements Store.
+func (d *directoryStore) ListObjectsWithPrefix(prefix string) ([]Object, error) {
+	directory, namePrefix := path.Split(prefix)
+	return d.listObjects(directory, namePrefix, "")
+}
+
+func (d *directoryStore) listObjects(directory, namePrefix, startAfter string) (objects []Object, _ error) {
 	entries, err := os.ReadDir(filepath.Join(d.path, directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(d.path)
@@ -108,7 +118,7 @@ func (d *directoryStore) ListObjects(directory, startAfter string) (objects []Ob
 	}
 	for _, entry := range entries {
 		name := path.Join(directory, entry.Name())
-		if name <= startAfter || strings.HasPrefix(entry.Name(), partialPrefix) {
+		if name <= startAfter || !strings.HasPrefix(entry.Name(), namePrefix) || strings.HasPrefix(entry.Name(), partialPrefix) {
 			continue
 		}
 		if info, err := entry.Info(); err == nil {

@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// retainedCatalogCount versions of the catalog stay in the store, so that an earlier one can replace a damaged one.
+const retainedCatalogCount = 3
+
+// errCatalogReplaced reports that the newest version at the location is not one that this command has read or written.
+var errCatalogReplaced = errors.New("another command has written the catalog, or the location has lost it")
+
+// getCatalogName includes clusterID, so that a listing identifies a location whose objects cannot be read.
+func getCatalogName(version uint64, clusterID string) string {
+	return path.Join(catalogDirectory, fmt.Sprintf("%012d.%s", version, clusterID))
+}
+
+// parseCatalogName returns version 0 for any other name.
+func parseCatalogName(name string) (version uint64, clusterID string) {
+	number, clusterID, _ := strings.Cut(path.Base(name), ".")
+	version, _ = strconv.ParseUint(number, 10, 64)
+	return version, clusterID
+}
+
+func (c *catalog) getVersion() uint64 {
+	version, _ := parseCatalogName(c.stored.Name)
+	return version
+}
+
+// verifyClusterID returns a permanent error if both IDs are known and differ.
+func verifyClusterID(actualID, expectedID string) error {
+	if actualID != "" && expectedID != "" && actualID != expectedID {
+		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", actualID, expectedID)}
+	}
+	return nil
+}
+
+// listCatalogs returns the versions from firstVersion on, oldest first, or the error of verifyClusterID for any of them.
+func (r repository) listCatalogs(firstVersion uint64, clusterID string) (catalogs []archive.Object, _ error) {
+	objects, err := r.store.ListObjects(catalogDirectory, strings.TrimSuffix(getCatalogName(firstVersion, ""), "."))
+	for _, object := range objects {
+		if version, actualID := parseCatalogName(object.Name); version > 0 {
+			catalogs, err = append(catalogs, object), cmp.Or(err, verifyClusterID(actualID, clusterID))
+		}
+	}
+	return catalogs, err
+}
+
+func (r repository) readCatalog(object archive.Object) (*catalog, error) {
+	content, err := r.readObject(object)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := decodeObject(content)
+	found := &catalog{stored: object}
+	if err == nil {
+		err = json.Unmarshal(encoded, found)
+	}
+	if err != nil {
+		return nil, unusableError{fmt.Errorf("%s: %w", object.Name, err)}
+	}
+	if err := verifyFormatVersion(found.FormatVersion); err != nil {
+		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
+	}
+	return found, nil
+}
+
+// readNewestCatalog returns the newest usable version, or an empty catalog. Either continues the newest listed version.
+// clusterID may be empty.
+func (r repository) readNewestCatalog(clusterID string) (*catalog, error) {
+	objects, err := r.listCatalogs(0, clusterID)
+	if err != nil || len(objects) == 0 {
+		return new(catalog), err
+	}
+	newest := objects[len(objects)-1]
+	for _, object := range slices.Backward(objects[max(0, len(objects)-retainedCatalogCount):]) {
+		if found, err := r.readCatalog(object); err == nil {
+			found.stored = newest
+			return found, nil
+		} else if !errors.Is(err, errUnusable) && !isColdStorageError(err) {
+			return nil, err
+		}
+	}
+	_, listedID := parseCatalogName(newest.Name)
+	return &catalog{ClusterID: listedID, stored: newest}, nil
+}
+
+// verifyEpoch returns errCatalogReplaced unless the newest version is c.stored, or a later one of the same writer and epoch,
+// as after a write whose reply was lost. It updates c.stored.
+func (r repository) verifyEpoch(c *catalog) error {
+	objects, err := r.listCatalogs(c.getVersion(), c.ClusterID)
+	if err != nil {
+		return err
+	}
+	var newest archive.Object
+	if len(objects) > 0 {
+		newest = objects[len(objects)-1]
+	}
+	if newest.Name == c.stored.Name && newest.SizeBytes == c.stored.SizeBytes {
+		return nil
+	}
+	if newest.Name > c.stored.Name {
+		if found, err := r.readCatalog(newest); err == nil && found.WriterID == c.WriterID && found.Epoch == c.Epoch {
+			c.stored = newest
+			return nil
+		}
+	}
+	return errCatalogReplaced
+}
+
+// writeCatalog stores c as the next version, which only one command can create. The name of a deleted version can be
+// created again, so the write counts only if no later version exists afterwards.
+func (r repository) writeCatalog(c *catalog) error {
+	c.FormatVersion = formatVersion
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	version, content := c.getVersion()+1, encodeObject(encoded)
+	name := getCatalogName(version, c.ClusterID)
+	if err := r.store.CreateObject(name, content); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	c.stored = archive.Object{Name: name, SizeBytes: int64(len(content))}
+	if err = r.verifyEpoch(c); isPermanent(err) {
+		// A command of another cluster has started at the same time.
+		_ = r.store.DeleteObject(name)
+	} else if err == nil && version > retainedCatalogCount {
+		// deleteGarbage makes up for a failure.
+		_ = r.store.DeleteObject(getCatalogName(version-retainedCatalogCount, c.ClusterID))
+	}
+	return err
+}
+
+// loadCatalog returns the newest catalog with the bases and increments that it lacks, or the error of verifyClusterID. clusterID may be empty.
+func (r repository) loadCatalog(clusterID string) (*catalog, error) {
+	c, err := r.readNewestCatalog(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := r.listBases()
+	if err != nil {
+		return nil, err
+	}
+	increments, err := r.listIncrements(c.getLast().getNext())
+	if err != nil {
+		return nil, err
+	}
+	if c.ClusterID == "" {
+		if c.ClusterID, err = r.findClusterID(manifests, increments); err != nil {
+			return nil, err
+		}
+	}
+	if err := verifyClusterID(c.ClusterID, clusterID); err != nil {
+		return nil, err
+	}
+	c.ClusterID = cmp.Or(c.ClusterID, clusterID)
+	r.addListedBases(c, manifests)
+	c.addListedIncrements(increments)
+	return c, nil
+}
+
+// addListedBases reconciles c.Bases with manifests. The upload of an earlier writer has either stored its manifest, or failed.
+func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
+	c.Bases = slices.DeleteFunc(c.Bases, func(other record) bool { return other.State == stateUploading })
+	isListed := map[string]bool{}
+	for _, object := range manifests {
+		found := parseBaseName(object.Name)
+		if isListed[found.id] = true; c.findRecord(found.id) != nil {
+			continue
+		}
+		// The retention needs the times. After a failed read, the verification sets them.
+		added := record{BaseID: found.id, First: found.position, Last: found.position, State: stateUnverified}
+		if read, err := r.disableRetries().readBase(object); err == nil {
+			added.StartTime, added.EndTime = getTimeRange(listCuts(read.manifest))
+			added.WriteTime = time.Unix(0, read.manifest.CompleteTime)
+		}
+		c.addBase(added)
+	}
+	for index, recorded := range c.Bases {
+		if !isListed[recorded.BaseID] {
+			c.Bases[index].State = stateDamaged
+		}
+	}
+}
+
+// findClusterID identifies a location without a catalog by its newest readable manifest, or else by an increment. It
+// returns "" for an empty one. It reads each object once, since any other can replace one that fails.
+func (r repository) findClusterID(manifests, increments []archive.Object) (_ string, firstError error) {
+	r = r.disableRetries()
+	for _, object := range slices.Backward(manifests) {
+		found, err := r.readBase(object)
+		if firstError = cmp.Or(firstError, err); err == nil {
+			return found.manifest.ClusterId, nil
+		}
+	}
+	// The oldest come first: a power loss of the store takes the newest.
+	for _, object := range increments[:min(len(increments), maxRunLength)] {
+		increment, err := r.readIncrement(object)
+		if firstError = cmp.Or(firstError, err); err == nil {
+			return increment.ClusterId, nil
+		}
+	}
+	if firstError != nil {
+		return "", fmt.Errorf("its cluster is unknown, since no manifest or increment is intact: repair the store or use an empty location: %w", firstError)
+	}
+	return "", nil
+}

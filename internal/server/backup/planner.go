@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"slices"
+	"time"
+)
+
+// The time between two reads of a record's content is its age at the earlier one, within these bounds. Young objects
+// are thus read more often, since a store that does not sync loses those.
+const (
+	minScrubInterval = checkInterval
+	maxScrubInterval = 24 * time.Hour
+)
+
+// stepKind is a kind of background work. One step of each kind runs at a time.
+type stepKind int
+
+const (
+	// stepDelete deletes the objects that no record refers to.
+	stepDelete stepKind = iota
+	// stepUpload takes a base.
+	stepUpload
+	// stepVerify reads, at full speed, the unverified records that the latest restore needs.
+	stepVerify
+	// stepCheck compares the records that the latest restore needs with a listing, and then sets the cluster's metric.
+	stepCheck
+	// stepExpire checks the bases that the retention keeps, and then removes the records that they make obsolete.
+	stepExpire
+	// stepScrubLatest reads a record that the latest restore needs again, and stepScrubEarlier any other.
+	stepScrubLatest
+	stepScrubEarlier
+	stepKindCount
+)
+
+func (k stepKind) String() string {
+	return [stepKindCount]string{"deletion", "base", "verification", "check", "retention", "scrub", "scrub"}[k]
+}
+
+type step struct {
+	kind stepKind
+	// records are those to verify.
+	records []record
+	// obsoleteNames are the records to remove if all of records are intact.
+	obsoleteNames []string
+}
+
+// planInput is all that planStep uses beside the catalog.
+type planInput struct {
+	now time.Time
+	// clusterTime is a past time of the cluster. The local clock may be ahead, and must not shorten the retention.
+	clusterTime             int64
+	baseInterval, retention time.Duration
+	// isChainOpen is true if the command is the writer, and can continue the last chain.
+	isChainOpen bool
+	// isCurrent is true if the last increment reached the present.
+	isCurrent bool
+	// hasGarbage is true if the location may have objects without a record, and hasUploadFailed if the last base failed.
+	hasGarbage, hasUploadFailed bool
+	// A kind is not planned while it runs, or while it is delayed after its last step.
+	isRunning, isDelayed [stepKindCount]bool
+}
+
+// planStep returns the next step to start. It is a pure function.
+func planStep(c *catalog, input planInput) (_ step, isDue bool) {
+	for kind := range stepKindCount {
+		if input.isRunning[kind] || input.isDelayed[kind] {
+			continue
+		}
+		next := step{kind: kind}
+		switch kind {
+		case stepDelete:
+			isDue = input.hasGarbage
+		case stepUpload:
+			// The deletion frees space, and would take the parts of a base that is not in its copy of the catalog for garbage.
+			isDue = input.isChainOpen && !input.isRunning[stepDelete] && isBaseDue(c, input)
+		case stepVerify:
+			next.records = slices.DeleteFunc(c.findRestoreSet(record.isUsable), record.isVerified)
+		case stepCheck:
+			if input.isCurrent {
+				next.records = c.findRestoreSet(record.isVerified)
+			}
+		case stepExpire:
+			next.records, next.obsoleteNames = planExpiry(c, input)
+		default:
+			next.records = planScrub(c, input.now, kind == stepScrubLatest)
+		}
+		if isDue || len(next.records) > 0 {
+			return next, true
+		}
+	}
+	return step{}, false
+}
+
+// isBaseDue reports whether the newest base has failed, is too old, or does not lead to the last increment.
+func isBaseDue(c *catalog, input planInput) bool {
+	needed := c.findRestoreSet(record.isUsable)
+	// Bases at one position are not in the order of their times.
+	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= input.baseInterval
+}
+
+// planExpiry returns the bases that must be intact for obsoleteNames to be removed, or nil if nothing is obsolete.
+//
+// Two bases are kept at least: the newest verified one, and the newest before it that is not after the start of the retention period.
+// Unusable bases between them are obsolete once the later one is that old. If a base has failed, a damaged one is obsolete at
+// once, since it may be what leaves no space.
+func planExpiry(c *catalog, input planInput) (kept []record, obsoleteNames []string) {
+	newestIndex, oldestTime := findLastIndex(c.Bases, record.isVerified), input.clusterTime-int64(input.retention)
+	if input.retention == 0 || newestIndex < 0 {
+		return nil, nil
+	}
+	isExpired := func(base record) bool { return base.EndTime != 0 && base.EndTime <= oldestTime }
+	oldestIndex := findLastIndex(c.Bases[:newestIndex], func(base record) bool { return isExpired(base) && (base.isUsable() || base.State == stateCold) })
+	kept = []record{c.Bases[newestIndex]}
+	var oldestPosition position
+	if oldestIndex >= 0 {
+		if oldestPosition = c.Bases[oldestIndex].First; c.Bases[oldestIndex].State != stateCold {
+			kept = append(kept, c.Bases[oldestIndex])
+		}
+	}
+	for index, base := range c.Bases {
+		isUnusable := base.State == stateDamaged || base.State == stateUnreadable
+		isBetween := oldestIndex >= 0 && index < newestIndex && isUnusable && isExpired(kept[0])
+		if index < oldestIndex || isBetween || base.State == stateDamaged && input.hasUploadFailed {
+			obsoleteNames = append(obsoleteNames, base.BaseID)
+		}
+	}
+	for index := 0; index < len(c.Runs)-1 && !oldestPosition.isBefore(c.Runs[index].Last); index++ {
+		obsoleteNames = append(obsoleteNames, c.Runs[index].getName())
+	}
+	if len(obsoleteNames) == 0 {
+		return nil, nil
+	}
+	return kept, obsoleteNames
+}
+
+func findLastIndex(records []record, isMatch func(record) bool) int {
+	index := len(records) - 1
+	for index >= 0 && !isMatch(records[index]) {
+		index--
+	}
+	return index
+}
+
+// planScrub returns the record whose next read is most overdue, or nil. It considers those that the latest restore
+// needs if isLatest is true, and otherwise the others. An unusable record is read too, since the store may have been repaired.
+func planScrub(c *catalog, now time.Time, isLatest bool) (selected []record) {
+	isNeeded := map[string]bool{}
+	for _, needed := range c.findRestoreSet(record.isUsable) {
+		isNeeded[needed.getName()] = true
+	}
+	earliestTime := now
+	for _, records := range [][]record{c.Bases, c.Runs} {
+		for _, candidate := range records {
+			dueTime := candidate.VerifyTime.Add(min(max(candidate.VerifyTime.Sub(candidate.WriteTime), minScrubInterval), maxScrubInterval))
+			if candidate.VerifyTime.After(now) {
+				// The clock of an earlier writer was ahead.
+				dueTime = time.Time{}
+			}
+			// stepVerify reads what is needed and unverified.
+			if dueTime.Before(earliestTime) && candidate.State != stateUploading && isNeeded[candidate.getName()] == isLatest && (!isLatest || candidate.isVerified()) {
+				selected, earliestTime = []record{candidate}, dueTime
+			}
+		}
+	}
+	return selected
+}

@@ -1,0 +1,264 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// A kind of step that fails is delayed by minStepRetryDelay, which doubles up to checkInterval, or for a base up to maxBaseRetryDelay.
+const (
+	minStepRetryDelay = time.Second
+	maxBaseRetryDelay = 5 * time.Minute
+)
+
+// stepRunner runs the steps of planStep in the background. Its methods belong to the goroutine that owns the catalog.
+type stepRunner struct {
+	FollowOptions
+	source source
+	writer *catalogWriter
+	slots  [stepKindCount]stepSlot
+	// results has space for one result of each kind.
+	results chan stepResult
+
+	hasGarbage bool
+	// deleteTime is when the last stepDelete started.
+	deleteTime time.Time
+	// clusterTime is the latest that an increment or a stepDelete has reported.
+	clusterTime int64
+	// currentTime is when the last increment began, on the local clock, or zero if that did not reach the present.
+	currentTime time.Time
+}
+
+type stepSlot struct {
+	// cancel is not nil while a step runs.
+	cancel     context.CancelFunc
+	retryDelay time.Duration
+	nextTime   time.Time
+}
+
+// stepWork does the I/O of a step. It returns a function, or nil, that applies the result to the catalog, also after an error.
+type stepWork func(ctx context.Context) (apply func(), _ error)
+
+type stepResult struct {
+	kind        stepKind
+	apply       func()
+	err         error
+	isCancelled bool
+}
+
+// startSteps starts all steps that are due. It must directly follow a successful verifyRole.
+func (r *stepRunner) startSteps(ctx context.Context) {
+	for ctx.Err() == nil {
+		input := planInput{
+			now: time.Now(), clusterTime: r.clusterTime, baseInterval: r.BaseInterval, retention: r.Retention,
+			isChainOpen: r.writer.end != nil && r.writer.isTailKnown, isCurrent: !r.currentTime.IsZero(),
+			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0,
+		}
+		for kind, slot := range r.slots {
+			input.isRunning[kind], input.isDelayed[kind] = slot.cancel != nil, input.now.Before(slot.nextTime)
+		}
+		next, isDue := planStep(r.writer.catalog, input)
+		if !isDue {
+			return
+		}
+		work := r.prepareWork(ctx, next)
+		stepContext, cancel := context.WithCancel(ctx)
+		r.slots[next.kind].cancel = cancel
+		go func() {
+			apply, err := work(stepContext)
+			r.results <- stepResult{next.kind, apply, err, stepContext.Err() != nil}
+		}()
+	}
+}
+
+func (r *stepRunner) prepareWork(ctx context.Context, next step) stepWork {
+	switch next.kind {
+	case stepDelete:
+		return r.prepareDeletion()
+	case stepUpload:
+		return r.prepareUpload()
+	case stepCheck:
+		checkedTime := r.currentTime
+		return r.prepareVerification(next, func() {
+			r.slots[stepCheck].nextTime = time.Now().Add(checkInterval)
+			if r.writer.catalog.getRestorableTime() != 0 {
+				r.source.recordBackup(context.WithoutCancel(ctx), checkedTime)
+			}
+		})
+	}
+	return r.prepareVerification(next, func() {
+		// A scrub may have found damage in a kept base meanwhile.
+		isIntact := !slices.ContainsFunc(next.records, func(kept record) bool {
+			current := r.writer.catalog.findRecord(kept.getName())
+			return current == nil || !current.isVerified()
+		})
+		if isIntact && len(next.obsoleteNames) > 0 {
+			r.removeRecords(next.obsoleteNames...)
+		}
+	})
+}
+
+func (r *stepRunner) removeRecords(names ...string) {
+	r.writer.catalog.removeRecords(names...)
+	r.writer.commitTime, r.hasGarbage = time.Time{}, true
+}
+
+// prepareVerification calls onIntact if the step finds no damage.
+func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
+	return func(ctx context.Context) (func(), error) {
+		v := verifier{repository: r.writer.newReadRepository(ctx), clusterID: r.writer.clusterID, concurrency: concurrentRequestCount}
+		if next.kind == stepScrubLatest || next.kind == stepScrubEarlier {
+			const scrubKindCount = 2
+			v.readsAll, v.concurrency, v.store = true, 1, pacedStore{v.store, ctx, max(1, r.ScrubBytesPerSecond/scrubKindCount)}
+		}
+		var reports []func()
+		isIntact := true
+		err := v.verifyRecords(ctx, next.records, func(verified record, damage error) {
+			reports, isIntact = append(reports, func() { r.writer.applyVerification(verified, damage) }), isIntact && damage == nil
+		})
+		return func() {
+			for _, report := range reports {
+				report()
+			}
+			if isIntact && err == nil {
+				onIntact()
+			}
+		}, err
+	}
+}
+
+// prepareUpload records a base, and stores the catalog, so that no other command takes its parts for garbage.
+func (r *stepRunner) prepareUpload() stepWork {
+	c, written := r.writer.catalog, newBase(r.writer.catalog.getLast())
+	c.addBase(record{BaseID: written.id, First: written.position, Last: written.position, State: stateUploading})
+	commitError := r.writer.commit()
+	return func(ctx context.Context) (func(), error) {
+		err := commitError
+		if err == nil {
+			r.Logger.Info("taking a base")
+			err = r.writer.newReadRepository(ctx).writeBase(ctx, r.source, written, r.BaseBytesPerSecond)
+		}
+		if err != nil {
+			return func() { r.removeRecords(written.id) }, err
+		}
+		return func() {
+			complete := written.newRecord()
+			complete.State, complete.VerifyTime = stateVerified, time.Now()
+			r.writer.applyVerification(complete, nil)
+			r.slots[stepCheck].nextTime, r.hasGarbage = time.Time{}, true
+			r.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
+		}, nil
+	}
+}
+
+func (r *stepRunner) prepareDeletion() stepWork {
+	snapshot := r.writer.catalog.clone()
+	r.hasGarbage, r.deleteTime = false, time.Now()
+	return func(ctx context.Context) (func(), error) {
+		err := r.writer.repository.deleteGarbage(ctx, snapshot, r.Retention > 0)
+		var clusterTime int64
+		if r.Retention > 0 {
+			// A full location gets no increment, which would have the time.
+			clusterTime = r.source.readTime(ctx)
+		}
+		return func() { r.clusterTime, r.hasGarbage = max(r.clusterTime, clusterTime), r.hasGarbage || err != nil }, err
+	}
+}
+
+// noteFailedWrite schedules a deletion, since the location may be full.
+func (r *stepRunner) noteFailedWrite() {
+	r.hasGarbage = r.hasGarbage || time.Since(r.deleteTime) >= checkInterval
+}
+
+func (r *stepRunner) finishStep(result stepResult) {
+	slot := &r.slots[result.kind]
+	slot.cancel()
+	if slot.cancel = nil; result.err == nil {
+		slot.retryDelay = 0
+	} else if !result.isCancelled {
+		maxDelay := checkInterval
+		if result.kind == stepUpload {
+			maxDelay = maxBaseRetryDelay
+		}
+		slot.retryDelay = min(max(2*slot.retryDelay, minStepRetryDelay), maxDelay)
+		slot.nextTime = time.Now().Add(slot.retryDelay)
+		r.Logger.Warn("the "+result.kind.String()+" is incomplete", "error", result.err, "retry_after", slot.retryDelay)
+	}
+	result.apply()
+}
+
+// cancelStep does not wait for the result.
+func (r *stepRunner) cancelStep(kind stepKind) {
+	if cancel := r.slots[kind].cancel; cancel != nil {
+		cancel()
+	}
+}
+
+// stopSteps cancels all steps, and applies their results.
+func (r *stepRunner) stopSteps() {
+	for kind := range stepKindCount {
+		r.cancelStep(kind)
+	}
+	for slices.ContainsFunc(r.slots[:], func(slot stepSlot) bool { return slot.cancel != nil }) {
+		r.finishStep(<-r.results)
+	}
+	r.hasGarbage, r.currentTime, r.slots[stepCheck].nextTime = true, time.Time{}, time.Time{}
+}
+
+// deleteGarbage deletes the objects that no record of c refers to. It lists them before it verifies the epoch of c: a later
+// writer stores its own epoch before any object, so none of its objects is deleted. Increments are listed only with hasRetention.
+func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (err error) {
+	var garbage [][]archive.Object
+	for _, directory := range repositoryDirectories {
+		if directory == incrementDirectory && !hasRetention {
+			continue
+		}
+		objects, err := r.store.ListObjects(directory, "")
+		if err != nil {
+			return err
+		}
+		garbage = append(garbage, slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) }))
+	}
+	if err := r.verifyEpoch(c); err != nil {
+		return err
+	}
+	for _, objects := range garbage {
+		err := runOnAll(ctx, len(objects), concurrentRequestCount, func(ctx context.Context, index int) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return r.store.DeleteObject(objects[index].Name)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, directory := range repositoryDirectories {
+		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
+	}
+	return err
+}
+
+// isGarbage reports whether name is that of a backup's object to which no record refers. Other files, such as those that a
+// file manager adds, are not garbage.
+func (c *catalog) isGarbage(name string) bool {
+	if path.Dir(name) == catalogDirectory {
+		version, _ := parseCatalogName(name)
+		return version > 0 && version+retainedCatalogCount <= c.getVersion()
+	}
+	at, err := parsePosition(name)
+	if err != nil {
+		return false
+	}
+	if path.Dir(name) == incrementDirectory {
+		return len(c.Runs) > 0 && at.isBefore(c.Runs[0].First)
+	}
+	baseID, _, _ := strings.Cut(path.Base(name), ".")
+	return c.findRecord(baseID) == nil
+}

@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// minPacedReadBytes is what the read of a smaller object counts as, which bounds the rate of requests.
+const minPacedReadBytes = 256 << 10
+
+// verifier compares records with the objects of a location.
+type verifier struct {
+	repository
+	clusterID string
+	// readsAll is false if a listing suffices for a record that is already verified.
+	readsAll    bool
+	concurrency int
+}
+
+// verifyRecords passes each of records to report, with its new state, and with the damage that it has found or nil.
+// It returns at the first error that says nothing about a record, such as that of an outage.
+func (v verifier) verifyRecords(ctx context.Context, records []record, report func(verified record, damage error)) error {
+	for _, verified := range records {
+		readsContent, verify := v.readsAll || !verified.isVerified(), v.verifyRun
+		if verified.BaseID != "" {
+			verify = v.verifyBase
+		}
+		err := verify(ctx, &verified, readsContent)
+		switch {
+		case err == nil && !readsContent:
+			// A read of the content may have found damage meanwhile, which a listing cannot refute.
+			continue
+		case err == nil:
+			verified.State = stateVerified
+		case isColdStorageError(err):
+			verified.State = stateCold
+		case errors.Is(err, errUnreadable):
+			verified.State = stateUnreadable
+		case errors.Is(err, errUnusable):
+			verified.State = stateDamaged
+		default:
+			return fmt.Errorf("verify %v: %w", verified, err)
+		}
+		verified.VerifyTime = time.Now()
+		report(verified, err)
+	}
+	return nil
+}
+
+// verifyBase completes a record without a checksum.
+func (v verifier) verifyBase(ctx context.Context, expected *record, readsContent bool) error {
+	name := base{id: expected.BaseID}.getManifestName()
+	objects, err := v.store.ListObjectsWithPrefix(name)
+	if err != nil {
+		return err
+	} else if len(objects) == 0 {
+		return newMissingObjectError(name)
+	}
+	found, err := v.readBase(objects[0])
+	if err != nil {
+		return err
+	}
+	if expected.Checksum != nil && !bytes.Equal(found.checksum, expected.Checksum) || found.manifest.ClusterId != v.clusterID {
+		return unusableError{fmt.Errorf("%s is not the manifest that was written", name)}
+	}
+	if err := v.verifyParts(found); err != nil || !readsContent {
+		return err
+	}
+	shards := found.manifest.Shards
+	err = runOnAll(ctx, len(shards), v.concurrency, func(ctx context.Context, index int) error {
+		return v.readShard(ctx, found, shards[index], func(string, []byte) error { return nil })
+	})
+	if err == nil && expected.Checksum == nil {
+		if err = v.verifyBasePosition(found); err == nil {
+			*expected = found.newRecord()
+		}
+	}
+	return err
+}
+
+// verifyRun completes a record without a checksum.
+func (v verifier) verifyRun(ctx context.Context, expected *record, readsContent bool) error {
+	objects, err := v.listRun(*expected)
+	if err != nil {
+		return err
+	}
+	increments := make([]record, len(objects))
+	err = runOnAll(ctx, len(objects), v.concurrency, func(ctx context.Context, index int) (err error) {
+		if increments[index].SizeBytes = objects[index].SizeBytes; readsContent && ctx.Err() == nil {
+			increments[index], err = v.describeIncrement(objects[index])
+		}
+		return errors.Join(err, ctx.Err())
+	})
+	if err != nil {
+		return err
+	}
+	var actual record
+	for _, increment := range increments {
+		actual.extend(increment)
+	}
+	switch {
+	case expected.Checksum == nil:
+		expected.Checksum, expected.SizeBytes, expected.StartTime, expected.EndTime = actual.Checksum, actual.SizeBytes, actual.StartTime, actual.EndTime
+		expected.WriteTime = time.Unix(0, objects[len(objects)-1].ModificationTime)
+	case actual.SizeBytes != expected.SizeBytes:
+		return unusableError{fmt.Errorf("one of the %v is damaged: they have %d bytes, expected %d", expected, actual.SizeBytes, expected.SizeBytes)}
+	case readsContent && !bytes.Equal(actual.Checksum, expected.Checksum):
+		return unusableError{fmt.Errorf("one of the %v is not the object that was written", expected)}
+	}
+	return nil
+}
+
+// listRun returns the objects of run, or errUnusable if one is missing.
+func (r repository) listRun(run record) (objects []archive.Object, _ error) {
+	prefix := run.First.getIncrementName()
+	listed, err := r.store.ListObjectsWithPrefix(prefix[:len(prefix)-len(fmt.Sprint(maxRunLength-1))])
+	if err != nil {
+		return nil, err
+	}
+	for at := run.First; !run.Last.isBefore(at); at = at.getNext() {
+		name := at.getIncrementName()
+		index := slices.IndexFunc(listed, func(object archive.Object) bool { return object.Name == name })
+		if index < 0 {
+			return nil, newMissingObjectError(name)
+		}
+		objects, listed = append(objects, listed[index]), listed[index:]
+	}
+	return objects, nil
+}
+
+func (v verifier) describeIncrement(object archive.Object) (record, error) {
+	content, err := v.readObject(object)
+	if err != nil {
+		return record{}, err
+	}
+	increment, err := decodeIncrement(object.Name, content)
+	if err != nil {
+		return record{}, err
+	} else if increment.ClusterId != v.clusterID {
+		return record{}, unusableError{fmt.Errorf("%s is of cluster %s, expected %s", object.Name, increment.ClusterId, v.clusterID)}
+	}
+	at, _ := parsePosition(object.Name)
+	return newIncrementRecord(at, increment, content), nil
+}
+
+// pacedStore limits the rate at which one goroutine reads.
+type pacedStore struct {
+	archive.Store
+	ctx            context.Context
+	bytesPerSecond int64
+}
+
+// ReadObject implements archive.Store.
+func (s pacedStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	if err := sleepFor(s.ctx, time.Duration(max(length, minPacedReadBytes))*time.Second/time.Duration(s.bytesPerSecond)); err != nil {
+		return err
+	}
+	return s.Store.ReadObject(name, offset, length, output)
+}
+
+// VerifyLocation reads every object of the continuous backup at location, and writes nothing. It passes each unusable base
+// or run of increments to reportDamage. restorableTime is that of the last cut, or 0 if an object that its restore needs is unusable.
+func VerifyLocation(ctx context.Context, location string, reportDamage func(error)) (verifiedBytes, restorableTime int64, _ error) {
+	store, err := archive.OpenStore(ctx, location)
+	if err != nil {
+		return 0, 0, err
+	}
+	source := repository{newRetryingStore(ctx, store)}
+	c, err := source.loadCatalog("")
+	if err != nil {
+		return 0, 0, err
+	}
+	err = verifier{source, c.ClusterID, true, concurrentRequestCount}.verifyRecords(ctx, slices.Concat(c.Bases, c.Runs), func(verified record, damage error) {
+		if c.applyVerification(verified); damage == nil {
+			verifiedBytes += verified.SizeBytes
+		} else if !source.hasExpired(verified) {
+			reportDamage(fmt.Errorf("%v: %w", verified, damage))
+		}
+	})
+	return verifiedBytes, c.getRestorableTime(), err
+}
+
+// hasExpired reports whether the writer's retention has removed the record since it was loaded.
+func (r repository) hasExpired(loaded record) bool {
+	c, err := r.readNewestCatalog("")
+	return err == nil && len(c.Bases) > 0 && c.findRecord(loaded.getName()) == nil && !c.Bases[0].First.isBefore(loaded.Last)
+}
