@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
 
 func (r commandRunner) dialLedger(credentialsPath string) *client.Client {
@@ -140,7 +142,7 @@ func TestMintQuotaIsSharedByConnectionsAndExemptsRetries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	credentials.Addresses = credentials.Addresses[:1] // Each node has its own bucket.
+	credentials.Addresses = credentials.Addresses[:1]
 	if err := credentials.Save(path); err != nil {
 		t.Fatal(err)
 	}
@@ -154,5 +156,36 @@ func TestMintQuotaIsSharedByConnectionsAndExemptsRetries(t *testing.T) {
 	}
 	mint.GetAction().GetTransaction().Operations[0].GetMintMoney().Amount++
 	r.expectCode(second, mint, meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+	r.expectOutput(`balance: 100\n`, "inspect account 7")
+}
+
+func TestMintQuotaHoldsAcrossNodesAndRestarts(t *testing.T) {
+	r := startCommandRunner(t)
+	credentials, err := client.LoadCredentials(r.createCredential("limited", "--role service --money-quota 100"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	mintThrough := func(node *localcluster.Node, amount int64, expected meridianv1.Code) {
+		t.Helper()
+		credentials.Addresses = []string{node.ClientAddress}
+		ledger, err := client.Dial(t.Context(), client.Options{Credentials: credentials, DisableRouting: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer ledger.Close()
+		r.expectCode(ledger, newMint(7, amount), expected)
+	}
+	nodes := r.cluster.Nodes()
+	mintThrough(nodes[0], 60, meridianv1.Code_CODE_OK)
+	mintThrough(nodes[1], 41, meridianv1.Code_CODE_QUOTA_EXCEEDED)
+	mintThrough(nodes[1], 40, meridianv1.Code_CODE_OK)
+	for _, node := range nodes {
+		if err := errors.Join(node.Kill(), node.Restart()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, node := range nodes {
+		mintThrough(node, 1, meridianv1.Code_CODE_QUOTA_EXCEEDED)
+	}
 	r.expectOutput(`balance: 100\n`, "inspect account 7")
 }

@@ -431,15 +431,17 @@ type Response struct {
 	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The commit timestamp of an action. A read or a 3xx or 4xx rejection sees exactly the
 	// transactions whose timestamps are at most this value.
-	Timestamp     int64              `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Action        *ActionResult      `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
-	Read          *ReadResult        `protobuf:"bytes,5,opt,name=read,proto3" json:"read,omitempty"`
-	Session       *SessionResult     `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`
-	Orders        *OrderList         `protobuf:"bytes,7,opt,name=orders,proto3" json:"orders,omitempty"`
-	Item          *ItemLocation      `protobuf:"bytes,8,opt,name=item,proto3" json:"item,omitempty"`
-	History       *HistoryPage       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
-	Transaction   *TransactionRecord `protobuf:"bytes,10,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Routes        *Routes            `protobuf:"bytes,11,opt,name=routes,proto3" json:"routes,omitempty"`
+	Timestamp   int64              `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Action      *ActionResult      `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	Read        *ReadResult        `protobuf:"bytes,5,opt,name=read,proto3" json:"read,omitempty"`
+	Session     *SessionResult     `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`
+	Orders      *OrderList         `protobuf:"bytes,7,opt,name=orders,proto3" json:"orders,omitempty"`
+	Item        *ItemLocation      `protobuf:"bytes,8,opt,name=item,proto3" json:"item,omitempty"`
+	History     *HistoryPage       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
+	Transaction *TransactionRecord `protobuf:"bytes,10,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Routes      *Routes            `protobuf:"bytes,11,opt,name=routes,proto3" json:"routes,omitempty"`
+	// Only between nodes: the money and the item units of a mint quota that a node has leased.
+	QuotaShare    []uint64 `protobuf:"varint,100,rep,packed,name=quota_share,json=quotaShare,proto3" json:"quota_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,13 @@ func (x *Response) GetTransaction() *TransactionRecord {
 func (x *Response) GetRoutes() *Routes {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *Response) GetQuotaShare() []uint64 {
+	if x != nil {
+		return x.QuotaShare
 	}
 	return nil
 }
@@ -1054,7 +1063,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutes\x126\n" +
 	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribeB\x06\n" +
-	"\x04body\"\xfc\x03\n" +
+	"\x04body\"\x9d\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12\x1c\n" +
@@ -1067,7 +1076,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\t \x01(\v2\x18.meridian.v1.HistoryPageR\ahistory\x12@\n" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
-	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"\x91\x01\n" +
+	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\x12\x1f\n" +
+	"\vquota_share\x18d \x03(\x04R\n" +
+	"quotaShare\"\x91\x01\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +

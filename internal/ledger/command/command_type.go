@@ -45,6 +45,8 @@ const (
 	TypeCloseSession Type = 16
 	// TypeQuery runs Payload through package query, off the commit path, once Barrier is met.
 	TypeQuery Type = 17
+	// TypeSetQuotaShare is made by a gateway. It uses Actor (the credential's ID) and Payload (a quotashare.Request).
+	TypeSetQuotaShare Type = 21
 )
 
 // typeTraits is a set of properties of a command type.
@@ -86,6 +88,7 @@ var typeDescriptors = [256]typeDescriptor{
 	TypeRenewSession:  {name: "renew_session"},
 	TypeCloseSession:  {name: "close_session", recordKind: ".close_session"},
 	TypeQuery:         {name: "query", traits: traitReadOnly},
+	TypeSetQuotaShare: {name: "set_quota_share"},
 }
 
 // IsKnown reports whether this version defines t.

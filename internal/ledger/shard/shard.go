@@ -17,6 +17,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/ledger/market"
 	"github.com/dovetailforge/meridian/internal/ledger/ordering"
+	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
@@ -138,6 +139,7 @@ type Shard struct {
 	freezeJobs         freezeJobs
 	partialMessages    partialMessages
 	revokedCredentials credentialSet
+	quotaShares        quotashare.Table
 	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
 	entryExpiryCount int
 	// isAnnounced is true once announceShard has run.
@@ -277,6 +279,8 @@ func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 		s.renewSession(c, waiter)
 	case command.TypeCloseSession:
 		s.closeSession(c, waiter)
+	case command.TypeSetQuotaShare:
+		s.setQuotaShare(c, waiter)
 	default:
 		s.fail(fmt.Errorf("a command of type %d cannot be logged", c.Type))
 	}

@@ -35,6 +35,11 @@ var stateSections = []stateSection{
 	},
 	{tag: 3, append: (*Shard).appendUpgradeProgress, read: (*Shard).readUpgradeProgress},
 	{
+		tag:    4,
+		append: func(s *Shard, buffer []byte) []byte { return s.quotaShares.Append(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.quotaShares.Read(reader) },
+	},
+	{
 		tag:    10,
 		append: func(s *Shard, buffer []byte) []byte { return s.sessions.appendFenceProgress(buffer) },
 		read:   func(s *Shard, reader *codec.Reader) { s.sessions.readFenceProgress(reader, s.elapsedMs) },

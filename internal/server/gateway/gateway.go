@@ -22,6 +22,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
 // The ALPN names beside those of the framed protocol.
@@ -97,7 +98,7 @@ type Gateway struct {
 	admission     *admission.Controller
 	releaser      releaser
 	feeds         admission.FeedTable
-	quotas        quotaTable
+	quotas        *quota.Table
 	sessionCalls  sessionCallTable
 	largeMoves    largeMoveQueue
 	unsent        unsentTable
@@ -123,6 +124,8 @@ func New(options Options) *Gateway {
 		Budgets: options.Budgets, Seed: rand.Uint64(),
 	})
 	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]time.Duration{}, streams: map[*exchange]struct{}{}}
+	g.quotas = quota.NewTable(options.Runtime, options.Cluster)
+	context.AfterFunc(g.lifetime, g.quotas.Close)
 	g.releaser.wakeup = make(chan struct{}, 1)
 	go g.runReleaser()
 	g.messageRate.getLimit = options.GetBatchLimit

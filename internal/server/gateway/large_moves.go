@@ -10,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
 // maxLargeMoveTime is how long an unanswered large move delays the next. It may be waiting for a lost shard.
@@ -27,7 +28,7 @@ type limitedMove struct {
 	// call has the exchange as its Sink.
 	call routing.Call
 	// mintCharge is renewed when the move leaves the queue, because it mints only then.
-	mintCharge quotaCharge
+	mintCharge quota.Charge
 	// timer ends the wait in the queue, and then the turn of the move. largeMoveQueue.mutex protects it.
 	timer *time.Timer
 }
@@ -151,7 +152,7 @@ func (q *largeMoveQueue) startNextMove() {
 			call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
 		} else {
 			gateway := move.exchange.gateway
-			gateway.quotas.renewCharge(move.exchange.credential, move.mintCharge, gateway.options.Runtime)
+			gateway.quotas.RenewCharge(move.exchange.credential, move.mintCharge)
 			gateway.options.Cluster.Submit([]routing.Call{call})
 		}
 	}()

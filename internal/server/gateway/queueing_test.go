@@ -225,7 +225,7 @@ type manualClock struct {
 func (c *manualClock) MonotonicTime() time.Duration { return time.Duration(c.time.Load()) }
 
 func TestQueuedMintCountsAgainstTheQuotaFromItsStart(t *testing.T) {
-	budgets, clock := admission.DefaultBudgets, &manualClock{}
+	budgets, clock := admission.DefaultBudgets, &manualClock{Runtime: platform.NewSystem(nil)}
 	budgets[admission.PoolInteractive] = 2000
 	cluster, node := startCluster(t, gateway.Options{Budgets: budgets, Runtime: clock})
 	credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE, MoneyQuota: 5})

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/admission"
+	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
 const (
@@ -243,16 +244,16 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 			return tooManySessionCalls
 		}
 	}
-	offset := len(s.payloads)
-	mintCharge, failure := s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime)
-	if failure == nil {
-		compiled.HasMoveLimit = economy.MayMoveItems(compiled)
-		s.payloads = compiled.Append(s.payloads)
-	} else {
-		lookup, payload := newQuotaLookup(call.Sink, compiled, failure)
-		call.Sink, s.payloads = lookup, append(s.payloads, payload...)
+	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, economy.MayMoveItems(compiled)
+	mints := quota.SumMints(credential, compiled)
+	mintCharge, isCharged := s.gateway.quotas.TryCharge(credential, mints)
+	if !isCharged {
+		s.exchange.submitWithinQuota(call, compiled, mints)
+		return nil
 	}
-	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
+	offset := len(s.payloads)
+	s.payloads = compiled.Append(s.payloads)
+	call.Payload = s.payloads[offset:]
 	if compiled.HasMoveLimit {
 		call.Sink = &limitedMove{exchange: s.exchange, call: call, mintCharge: mintCharge}
 	}

@@ -21,7 +21,7 @@ type unsentMessage struct {
 	connection   *clientConnection
 	credentialID uint64
 	sizeBytes    int
-	clock        monotonicClock
+	clock        interface{ MonotonicTime() time.Duration }
 	createTime   time.Duration
 	// released is closed once gRPC has written or discarded the message.
 	released chan struct{}

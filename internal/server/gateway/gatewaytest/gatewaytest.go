@@ -13,6 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 )
@@ -100,14 +101,18 @@ func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.
 	return node
 }
 
-// Submit implements routing.Submitter.
+// Submit implements routing.Submitter. It grants every share of a mint quota.
 func (n *Node) Submit(calls []routing.Call) {
 	for _, call := range calls {
 		decoded := Call{Call: call}
 		if err := decoded.Command.Decode(call.Payload); err != nil {
 			n.t.Errorf("decode command: %v", err)
 		}
-		n.Calls <- decoded
+		if decoded.Command.Type != command.TypeSetQuotaShare {
+			n.Calls <- decoded
+		} else if request, err := quotashare.DecodeRequest(decoded.Command.Payload); err == nil {
+			decoded.Answer(&meridianv1.Response{QuotaShare: request.Share[:]})
+		}
 	}
 }
 

@@ -1,0 +1,20 @@
+package shard
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
+)
+
+// setQuotaShare executes a command.TypeSetQuotaShare. After a split, both shards keep all leases until they expire.
+func (s *Shard) setQuotaShare(c *command.Command, waiter Waiter) {
+	request, err := quotashare.DecodeRequest(c.Payload)
+	if err != nil {
+		s.fail(fmt.Errorf("logged quota share of credential %d: %w", c.Actor, err))
+		return
+	}
+	share := s.quotaShares.SetShare(c.Actor, request, s.elapsedMs)
+	s.respond(waiter, &meridianv1.Response{QuotaShare: share[:]})
+}
