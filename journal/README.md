@@ -19,6 +19,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Which settlement names an order](settled-orders.md)
 - [A resolution names the origin of its action](resolution-origin.md)
 - [Tolerated failures with cut links](tolerance-with-cut-links.md)
+- [A mint quota for the whole cluster](cluster-mint-quota.md)
 - [A log that never blocks](log-queue.md)
 - [Tagged sections in a shard's checkpoint](state-sections.md)
 - [A cluster forms with all its voters](formation.md)

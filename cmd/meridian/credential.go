@@ -45,8 +45,8 @@ func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 	set.Var(rangesFlag{&scope.MintItemTypes}, "mint-item-types", "the item types that it may mint: numbers and ranges (default all)")
 	lifetime := set.Duration("lifetime", 0, "time until the credential expires (default never)")
 	outputPath := set.String("output", "", "credentials file to create (default NAME.json)")
-	set.Int64Var(&credential.MoneyQuota, "money-quota", 0, "most money that it may mint in a minute through each node; 0 forbids minting (default no limit)")
-	set.Int64Var(&credential.ItemQuota, "item-quota", 0, "most item units that it may mint in a minute through each node; 0 forbids minting (default no limit)")
+	set.Int64Var(&credential.MoneyQuota, "money-quota", 0, "most money that it may mint in a minute; 0 forbids minting (default no limit)")
+	set.Int64Var(&credential.ItemQuota, "item-quota", 0, "most item units that it may mint in a minute; 0 forbids minting (default no limit)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var roleErr, locationsErr error
 		credential.Name = arguments[0]

@@ -98,8 +98,8 @@ type Credential struct {
 	CreateTime int64 `protobuf:"varint,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
 	// Unix nanoseconds, or 0 for never.
 	ExpireTime int64 `protobuf:"varint,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	// The most money, and the most item units, that the credential may mint in a minute through one
-	// node. 0 means no limit.
+	// The most money, and the most item units, that the credential may mint in a minute through all
+	// nodes together. 0 means no limit.
 	MoneyQuota int64 `protobuf:"varint,7,opt,name=money_quota,json=moneyQuota,proto3" json:"money_quota,omitempty"`
 	ItemQuota  int64 `protobuf:"varint,8,opt,name=item_quota,json=itemQuota,proto3" json:"item_quota,omitempty"`
 	Revoked    bool  `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
