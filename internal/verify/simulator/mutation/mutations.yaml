@@ -410,3 +410,64 @@
   file: internal/server/auth/node_identity.go
   original: "wire.VerifyFormation(state, a.FormationID)"
   mutated: "nil"
+- name: notify-past-reservation
+  expected_violation: "checker: notifications"
+  target: ledger
+  file: internal/cluster/notification/log.go
+  original: "n.IsSessionEnd() || !source.HasReservations(n.Account)"
+  mutated: "true"
+- name: new-log-hides-its-gap
+  expected_violation: "neither its notification nor a gap"
+  target: ledger
+  file: internal/cluster/notification/poller.go
+  original: "if !header.isContinuous && p.through < header.start {"
+  mutated: "if false {"
+- name: full-stream-hides-its-gap
+  expected_violation: "neither its notification nor a gap"
+  target: ledger
+  file: internal/cluster/notification/subscription.go
+  original: "s.addGap(command.SlotRange{First: slot, Last: slot})"
+  mutated: "_ = slot"
+- name: resume-from-the-fastest-shard
+  expected_violation: "checker: notifications"
+  target: ledger
+  file: internal/cluster/notification/hub.go
+  original: "min(h.through, p.through)"
+  mutated: "max(h.through%math.MaxInt64, p.through)"
+- name: filter-omits-joiners
+  expected_violation: "neither its notification nor a gap"
+  target: ledger
+  file: internal/cluster/notification/publisher.go
+  original: "waiting.filter.addLocations(waiting.joining.locations)"
+  mutated: ""
+- name: notify-of-own-action
+  expected_violation: "its own action"
+  target: ledger
+  file: internal/ledger/economy/holders.go
+  original: "leased.session != m.command.Session && "
+  mutated: ""
+- name: notify-session-end-before-fence
+  expected_violation: "had reported the end of its session"
+  test: TestSessionEndIsNotNotifiedWhileAShardCommitsUnderIt
+  target: ledger
+  file: internal/ledger/shard/session_fences.go
+  original: "state.revoked, state.isOpening = state.opened, false"
+  mutated: "state.revoked, state.isOpening = state.opened, false; n := Notification{Session: command.Session{Location: state.location, Incarnation: state.revoked}}; n.Timestamp = s.clock.Value(); if s.notifier.notify != nil && state.revoked != 0 { s.notifier.notify(n) }"
+- name: settlement-omits-partial-fills
+  expected_violation: "checker: matching"
+  target: ledger
+  file: internal/ledger/market/match.go
+  original: "b.reportOrder(maker.trader, fill, report)"
+  mutated: "if maker.remainder == 0 { b.reportOrder(maker.trader, fill, report) }"
+- name: report-omits-fee
+  expected_violation: "is not the sum of the oldest unreported fills"
+  target: ledger
+  file: internal/ledger/market/match.go
+  original: "report.Fee = fee"
+  mutated: "report.Fee = 0"
+- name: settlement-drops-grown-report
+  expected_violation: "checker: matching"
+  target: ledger
+  file: internal/ledger/market/reports.go
+  original: "if first.Quantity > settled.Quantity {"
+  mutated: "if false {"
