@@ -1,5 +1,7 @@
 # A missing oldest segment was taken for an archived one
 
+> The marker has been replaced by [a replicated manifest](archive-manifest.md).
+
 **Found by** an independent tester (a model) of storage and backups. The nodes had `--archive` without `--archive-redundant`, and a stopped one lost its first segment. Nothing reported damage.
 After two disk replacements no replica had the segment. A backup lacked it too, and the restored nodes exited at their start.
 

@@ -1,5 +1,7 @@
 # The cluster's time cannot always be decided
 
+> The behaviour below has been replaced: see [the cluster's time is an interval](time-interval.md).
+
 The simulator's seed 11033930 showed it: all nodes had restarted, no majority of the clocks agreed, and nothing committed for 30 s. The simulator was then changed to wait for the time
 before a lasting cut, which hid the stall. That wait is gone again, so such a seed fails. The behaviour itself stays, because no fix is safe.
 
