@@ -13,6 +13,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Power loss on separate kernels](power-loss.md)
 - [Full disks and latent damage](disk-faults.md)
 - [The cluster's time](cluster-clock.md)
+- [The cluster's time is an interval](time-interval.md)
+- [Replicas agree on which segments may be missing](archive-manifest.md)
 - [Stored enums, unknown values and the first release's data](stored-formats.md)
 - [Identifiers and feed positions after a restore](restore-lineage.md)
 - [Derived request IDs: closures, tickets and imports](request-ids.md)

@@ -284,7 +284,7 @@ func (s *Server) pollUntil(condition func() bool, task func()) {
 func (s *Server) GetLogPosition(done func(*meridianv1.ShardCut, error)) {
 	s.post(func() {
 		leadership, startTime := s.leadership, s.getCutTime()
-		if leadership == 0 || s.options.IsTimeKnown != nil && !s.options.IsTimeKnown() {
+		if leadership == 0 || s.options.Runtime.WallTime() == 0 {
 			done(nil, errNotLeader)
 			return
 		}

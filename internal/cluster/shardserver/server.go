@@ -39,8 +39,6 @@ type Options struct {
 	Packets routing.PacketSender
 	// SendReturnPaths, if set, is routing.Router.SendReturnPaths.
 	SendReturnPaths func([]routing.Handoff)
-	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid.
-	IsTimeKnown func() bool
 	// GetTimeBounds, if set, returns an interval that contains the time, and starts at Runtime.WallTime. Until earliestTime
 	// is above 0, a leader proposes no entry. Without it, Runtime.WallTime is exact.
 	GetTimeBounds func() (earliestTime, latestTime int64)

@@ -235,8 +235,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 		}
 	}
 	options := c.options.Shards
-	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
-	options.GetTimeBounds = c.clock.GetTimeBounds
+	options.Runtime, options.GetTimeBounds = c.clock, c.clock.GetTimeBounds
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	options.SendReturnPaths = c.router.SendReturnPaths

@@ -304,8 +304,21 @@
   expected_violation: "logs a wall time"
   target: ledger
   file: internal/server/node/core.go
-  original: "options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown"
+  original: "options.Runtime, options.GetTimeBounds = c.clock, c.clock.GetTimeBounds"
   mutated: "options.Runtime = c.options.Runtime"
+- name: log-the-lower-bound-as-exact
+  expected_violation: "logs a wall time"
+  target: ledger
+  file: internal/cluster/shardserver/time_bounds.go
+  original: "earliestTime); latestTime == earliestTime {"
+  mutated: "earliestTime); latestTime >= earliestTime {"
+- name: decide-expiry-by-the-lower-bound
+  expected_violation: "earlier in true time"
+  test: TestOnlyCommandsThatDependOnAnUncertainExpiryAreRefused
+  target: ledger
+  file: internal/ledger/shard/deadlines.go
+  original: "latestTime > timestamp && s.market.DependsOnExpiry"
+  mutated: "latestTime < 0 && s.market.DependsOnExpiry"
 - name: take-no-detour
   expected_violation: "cut of a link"
   target: ledger
