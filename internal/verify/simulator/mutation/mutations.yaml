@@ -160,6 +160,36 @@
   file: internal/ledger/economy/fence.go
   original: "if entry.incarnation <= changed.draining {"
   mutated: "if entry.incarnation == 0 {"
+- name: open-succeeds-before-its-fence
+  expected_violation: "without accept_partial_fence"
+  target: ledger
+  file: internal/ledger/shard/session_calls.go
+  original: "!(isLive && call.acceptsPartialFence):"
+  mutated: "!isLive:"
+- name: session-reported-revoked-before-its-fence
+  expected_violation: "after its session was revoked"
+  target: ledger
+  file: internal/ledger/shard/session_calls.go
+  original: "if added := (sessionWaiter{"
+  mutated: "if call.commandType == command.TypeRenewSession { state = nil }; if added := (sessionWaiter{"
+- name: checkpoint-omits-fenced-incarnation
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/ledger/shard/session_table.go
+  original: "state.fenced, state.isOpening = reader.Uint(), reader.Bool()"
+  mutated: "_, state.isOpening = reader.Uint(), reader.Bool()"
+- name: read-ignores-revoked-credential
+  expected_violation: "a revoked credential is accepted"
+  target: ledger
+  file: internal/cluster/shardserver/reads.go
+  original: "case s.shard.IsCredentialRevoked(c.CredentialID):"
+  mutated: "case false:"
+- name: checkpoint-omits-revoked-credentials
+  expected_violation: "a revoked credential is accepted"
+  target: ledger
+  file: internal/ledger/shard/credentials.go
+  original: "for _, id := range set.ids {"
+  mutated: "for _, id := range set.ids[:0] {"
 - name: checkpoint-omits-session-expiry
   expected_violation: "has digest"
   target: ledger
