@@ -97,7 +97,7 @@ func (f *restoreFlags) openBackup(command *cobra.Command, directory string) (*ba
 	if command.Flags().Changed("until") || f.outputDirectory != "" || f.archiveLocation != "" {
 		return nil, fmt.Errorf("%s has a single cut: --until, --output and --archive need a backup of `meridian backup --follow`", directory)
 	}
-	if err := f.preventFork(command.Context(), source.Manifest.ClusterId, source.IsSealed()); err != nil {
+	if err := f.preventFork(command.Context(), backup.GetIdentity(source.Manifest), source.IsSealed()); err != nil {
 		return nil, err
 	}
 	return source, source.Verify(command.Context())
@@ -111,7 +111,7 @@ func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*b
 	}
 	point, err := backup.FindRestorePoint(ctx, location, untilTime)
 	if err == nil {
-		err = f.preventFork(ctx, point.ClusterID, point.IsSealed)
+		err = f.preventFork(ctx, point.ClusterIdentity, point.IsSealed)
 	}
 	if err != nil {
 		return nil, err
@@ -149,15 +149,15 @@ func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*b
 	return source, nil
 }
 
-// preventFork returns an error unless the cluster with clusterID commits no more actions.
-func (f *restoreFlags) preventFork(ctx context.Context, clusterID string, isBackupSealed bool) error {
+// preventFork returns an error unless the old cluster commits no more actions.
+func (f *restoreFlags) preventFork(ctx context.Context, old backup.ClusterIdentity, isBackupSealed bool) error {
 	if f.isOldClusterDead || isBackupSealed {
 		return nil
 	}
-	return verifyOldClusterSealed(ctx, f.oldCredentialsPath, clusterID)
+	return verifyOldClusterSealed(ctx, f.oldCredentialsPath, old)
 }
 
-func verifyOldClusterSealed(ctx context.Context, credentialsPath, clusterID string) error {
+func verifyOldClusterSealed(ctx context.Context, credentialsPath string, old backup.ClusterIdentity) error {
 	if credentialsPath == "" {
 		return errors.New("the old cluster may still commit actions: run `meridian seal` on it and give --old-credentials, or give --old-cluster-dead")
 	}
@@ -167,7 +167,7 @@ func verifyOldClusterSealed(ctx context.Context, credentialsPath, clusterID stri
 	}
 	cluster := backup.NewCluster(credentials)
 	defer cluster.Close()
-	if err := cluster.VerifySealed(ctx, clusterID); err != nil {
+	if err := cluster.VerifySealed(ctx, old); err != nil {
 		return fmt.Errorf("the old cluster is not known to be sealed: %w", err)
 	}
 	return nil

@@ -1055,8 +1055,10 @@ type BackupManifest struct {
 	ManifestSha256 string `protobuf:"bytes,8,opt,name=manifest_sha256,json=manifestSha256,proto3" json:"manifest_sha256,omitempty"`
 	// That of ClusterStatus.
 	AncestorClusterIds []string `protobuf:"bytes,9,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of ClusterStatus. Empty before format version 3.
+	FormationId   string `protobuf:"bytes,10,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -1150,6 +1152,13 @@ func (x *BackupManifest) GetAncestorClusterIds() []string {
 		return x.AncestorClusterIds
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetFormationId() string {
+	if x != nil {
+		return x.FormationId
+	}
+	return ""
 }
 
 type ShardBackup struct {
@@ -1351,7 +1360,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"ends_chain\x18\n" +
 	" \x01(\bR\tendsChain\x12!\n" +
 	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\x12+\n" +
-	"\x11lacks_credentials\x18\f \x01(\bR\x10lacksCredentials\"\x8d\x03\n" +
+	"\x11lacks_credentials\x18\f \x01(\bR\x10lacksCredentials\"\xb0\x03\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1362,7 +1371,9 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12-\n" +
 	"\x12unavailable_shards\x18\a \x03(\rR\x11unavailableShards\x12'\n" +
 	"\x0fmanifest_sha256\x18\b \x01(\tR\x0emanifestSha256\x120\n" +
-	"\x14ancestor_cluster_ids\x18\t \x03(\tR\x12ancestorClusterIds\"e\n" +
+	"\x14ancestor_cluster_ids\x18\t \x03(\tR\x12ancestorClusterIds\x12!\n" +
+	"\fformation_id\x18\n" +
+	" \x01(\tR\vformationId\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
 	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +

@@ -352,6 +352,7 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r.CompleteTime = m.CompleteTime
 	r.EndTime = m.EndTime
 	r.ManifestSha256 = m.ManifestSha256
+	r.FormationId = m.FormationId
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardBackup, len(rhs))
 		for k, v := range rhs {
@@ -953,6 +954,9 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FormationId != that.FormationId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1889,6 +1893,13 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormationId) > 0 {
+		i -= len(m.FormationId)
+		copy(dAtA[i:], m.FormationId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormationId)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.AncestorClusterIds) > 0 {
 		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AncestorClusterIds[iNdEx])
@@ -2454,6 +2465,10 @@ func (m *BackupManifest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.FormationId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4850,6 +4865,38 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AncestorClusterIds = append(m.AncestorClusterIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormationId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -149,7 +149,8 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	if err != nil {
 		return err
 	}
-	a.manifest.ClusterId, a.manifest.AncestorClusterIds, a.leaders = view.clusterID, view.ancestorClusterIDs, view.leaders
+	a.manifest.ClusterId, a.manifest.FormationId = view.ClusterID, view.FormationID
+	a.manifest.AncestorClusterIds, a.leaders = view.ancestorClusterIDs, view.leaders
 	earlierCredentials, err := view.collectCredentials(a.ctx, a.leaders[0].node)
 	if err != nil {
 		return err

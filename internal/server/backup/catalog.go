@@ -100,7 +100,7 @@ func checksumIncrement(at position, content []byte) []byte {
 // the absent one of an earlier release, is rebuilt from a listing.
 type catalog struct {
 	FormatVersion uint32 `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
+	ClusterIdentity
 	// ReaderID is that of RetainLogsRequest.
 	ReaderID uint64 `json:"reader_id"`
 	// Epoch counts the times that a command has become the writer, and WriterID is random for each command.

@@ -20,16 +20,21 @@ const retainedCatalogCount = 3
 // errCatalogReplaced reports that the newest version at the location is not one that this command has read or written.
 var errCatalogReplaced = errors.New("another command has written the catalog, or the location has lost it")
 
-// getCatalogName includes clusterID, so that a listing identifies a location whose objects cannot be read.
-func getCatalogName(version uint64, clusterID string) string {
-	return path.Join(catalogDirectory, fmt.Sprintf("%012d.%s", version, clusterID))
+const catalogVersionFormat = "%012d"
+
+// getCatalogName includes cluster, so that a listing identifies a location whose objects cannot be read.
+func getCatalogName(version uint64, cluster ClusterIdentity) string {
+	return path.Join(catalogDirectory, fmt.Sprintf(catalogVersionFormat+".%s.%s", version, cluster.ClusterID, cluster.FormationID))
 }
 
 // parseCatalogName returns version 0 for any other name.
-func parseCatalogName(name string) (version uint64, clusterID string) {
-	number, clusterID, _ := strings.Cut(path.Base(name), ".")
-	version, _ = strconv.ParseUint(number, 10, 64)
-	return version, clusterID
+func parseCatalogName(name string) (version uint64, _ ClusterIdentity) {
+	fields := strings.Split(path.Base(name), ".")
+	if len(fields) != 3 {
+		return 0, ClusterIdentity{}
+	}
+	version, _ = strconv.ParseUint(fields[0], 10, 64)
+	return version, ClusterIdentity{fields[1], fields[2]}
 }
 
 func (c *catalog) getVersion() uint64 {
@@ -37,20 +42,12 @@ func (c *catalog) getVersion() uint64 {
 	return version
 }
 
-// verifyClusterID returns a permanent error if both IDs are known and differ.
-func verifyClusterID(actualID, expectedID string) error {
-	if actualID != "" && expectedID != "" && actualID != expectedID {
-		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", actualID, expectedID)}
-	}
-	return nil
-}
-
-// listCatalogs returns the versions from firstVersion on, oldest first, or the error of verifyClusterID for any of them.
-func (r repository) listCatalogs(firstVersion uint64, clusterID string) (catalogs []archive.Object, _ error) {
-	objects, err := r.store.ListObjects(catalogDirectory, strings.TrimSuffix(getCatalogName(firstVersion, ""), "."))
+// listCatalogs returns the versions from firstVersion on, oldest first, or the error of verifyLocation for any of them.
+func (r repository) listCatalogs(firstVersion uint64, cluster ClusterIdentity) (catalogs []archive.Object, _ error) {
+	objects, err := r.store.ListObjects(catalogDirectory, path.Join(catalogDirectory, fmt.Sprintf(catalogVersionFormat, firstVersion)))
 	for _, object := range objects {
-		if version, actualID := parseCatalogName(object.Name); version > 0 {
-			catalogs, err = append(catalogs, object), cmp.Or(err, verifyClusterID(actualID, clusterID))
+		if version, stored := parseCatalogName(object.Name); version > 0 {
+			catalogs, err = append(catalogs, object), cmp.Or(err, cluster.verifyLocation(stored))
 		}
 	}
 	return catalogs, err
@@ -76,9 +73,9 @@ func (r repository) readCatalog(object archive.Object) (*catalog, error) {
 }
 
 // readNewestCatalog returns the newest usable version, or an empty catalog. Either continues the newest listed version.
-// clusterID may be empty.
-func (r repository) readNewestCatalog(clusterID string) (*catalog, error) {
-	objects, err := r.listCatalogs(0, clusterID)
+// cluster may be the zero value.
+func (r repository) readNewestCatalog(cluster ClusterIdentity) (*catalog, error) {
+	objects, err := r.listCatalogs(0, cluster)
 	if err != nil || len(objects) == 0 {
 		return new(catalog), err
 	}
@@ -91,14 +88,14 @@ func (r repository) readNewestCatalog(clusterID string) (*catalog, error) {
 			return nil, err
 		}
 	}
-	_, listedID := parseCatalogName(newest.Name)
-	return &catalog{ClusterID: listedID, stored: newest}, nil
+	_, stored := parseCatalogName(newest.Name)
+	return &catalog{ClusterIdentity: stored, stored: newest}, nil
 }
 
 // verifyEpoch returns errCatalogReplaced unless the newest version is c.stored, or a later one of the same writer and epoch,
 // as after a write whose reply was lost. It updates c.stored.
 func (r repository) verifyEpoch(c *catalog) error {
-	objects, err := r.listCatalogs(c.getVersion(), c.ClusterID)
+	objects, err := r.listCatalogs(c.getVersion(), c.ClusterIdentity)
 	if err != nil {
 		return err
 	}
@@ -127,7 +124,7 @@ func (r repository) writeCatalog(c *catalog) error {
 		return err
 	}
 	version, content := c.getVersion()+1, encodeObject(encoded)
-	name := getCatalogName(version, c.ClusterID)
+	name := getCatalogName(version, c.ClusterIdentity)
 	if err := r.store.CreateObject(name, content); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
@@ -137,14 +134,14 @@ func (r repository) writeCatalog(c *catalog) error {
 		_ = r.store.DeleteObject(name)
 	} else if err == nil && version > retainedCatalogCount {
 		// deleteGarbage makes up for a failure.
-		_ = r.store.DeleteObject(getCatalogName(version-retainedCatalogCount, c.ClusterID))
+		_ = r.store.DeleteObject(getCatalogName(version-retainedCatalogCount, c.ClusterIdentity))
 	}
 	return err
 }
 
-// loadCatalog returns the newest catalog with the bases and increments that it lacks, or the error of verifyClusterID. clusterID may be empty.
-func (r repository) loadCatalog(clusterID string) (*catalog, error) {
-	c, err := r.readNewestCatalog(clusterID)
+// loadCatalog returns the newest catalog with the bases and increments that it lacks, or the error of verifyLocation. cluster may be the zero value.
+func (r repository) loadCatalog(cluster ClusterIdentity) (*catalog, error) {
+	c, err := r.readNewestCatalog(cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -157,14 +154,14 @@ func (r repository) loadCatalog(clusterID string) (*catalog, error) {
 		return nil, err
 	}
 	if c.ClusterID == "" {
-		if c.ClusterID, err = r.findClusterID(manifests, increments); err != nil {
+		if c.ClusterIdentity, err = r.findCluster(manifests, increments); err != nil {
 			return nil, err
 		}
 	}
-	if err := verifyClusterID(c.ClusterID, clusterID); err != nil {
+	if err := cluster.verifyLocation(c.ClusterIdentity); err != nil {
 		return nil, err
 	}
-	c.ClusterID = cmp.Or(c.ClusterID, clusterID)
+	c.ClusterIdentity = c.merge(cluster)
 	r.addListedBases(c, manifests)
 	c.addListedIncrements(increments)
 	return c, nil
@@ -188,31 +185,31 @@ func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
 		c.addBase(added)
 	}
 	for index, recorded := range c.Bases {
-		if !isListed[recorded.BaseID] {
-			c.Bases[index].State = stateDamaged
+		if !isListed[recorded.BaseID] && recorded.isVerified() {
+			c.Bases[index].State = stateUnverified
 		}
 	}
 }
 
-// findClusterID identifies a location without a catalog by its newest readable manifest, or else by an increment. It
-// returns "" for an empty one. It reads each object once, since any other can replace one that fails.
-func (r repository) findClusterID(manifests, increments []archive.Object) (_ string, firstError error) {
+// findCluster identifies a location without a catalog by its newest readable manifest, or else by an increment. It
+// returns the zero value for an empty one. It reads each object once, since any other can replace one that fails.
+func (r repository) findCluster(manifests, increments []archive.Object) (_ ClusterIdentity, firstError error) {
 	r = r.disableRetries()
 	for _, object := range slices.Backward(manifests) {
 		found, err := r.readBase(object)
 		if firstError = cmp.Or(firstError, err); err == nil {
-			return found.manifest.ClusterId, nil
+			return GetIdentity(found.manifest), nil
 		}
 	}
 	// The oldest come first: a power loss of the store takes the newest.
 	for _, object := range increments[:min(len(increments), maxRunLength)] {
 		increment, err := r.readIncrement(object)
 		if firstError = cmp.Or(firstError, err); err == nil {
-			return increment.ClusterId, nil
+			return ClusterIdentity{ClusterID: increment.ClusterId}, nil
 		}
 	}
 	if firstError != nil {
-		return "", fmt.Errorf("its cluster is unknown, since no manifest or increment is intact: repair the store or use an empty location: %w", firstError)
+		return ClusterIdentity{}, fmt.Errorf("its cluster is unknown, since no manifest or increment is intact: repair the store or use an empty location: %w", firstError)
 	}
-	return "", nil
+	return ClusterIdentity{}, nil
 }

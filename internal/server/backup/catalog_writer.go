@@ -45,7 +45,7 @@ const (
 type catalogWriter struct {
 	repository repository
 	logger     *slog.Logger
-	clusterID  string
+	cluster    ClusterIdentity
 	id         uint64
 	// onUnload ends the work that is based on the catalog.
 	onUnload func()
@@ -64,9 +64,9 @@ type catalogWriter struct {
 	takeoverTimeout time.Duration
 }
 
-func newCatalogWriter(store archive.Store, clusterID string, logger *slog.Logger, onUnload func()) *catalogWriter {
+func newCatalogWriter(store archive.Store, cluster ClusterIdentity, logger *slog.Logger, onUnload func()) *catalogWriter {
 	return &catalogWriter{
-		repository: repository{store}, logger: logger, clusterID: clusterID, id: rand.Uint64() | 1, onUnload: onUnload,
+		repository: repository{store}, logger: logger, cluster: cluster, id: rand.Uint64() | 1, onUnload: onUnload,
 		catalog: new(catalog), takeoverTimeout: minTakeoverTimeout,
 	}
 }
@@ -79,7 +79,7 @@ func (w *catalogWriter) newReadRepository(ctx context.Context) repository {
 
 // load replaces the catalog. The command becomes a standby if that is of another command and mayYield is true, and otherwise a candidate.
 func (w *catalogWriter) load(ctx context.Context, mayYield bool) error {
-	loaded, err := w.newReadRepository(ctx).loadCatalog(w.clusterID)
+	loaded, err := w.newReadRepository(ctx).loadCatalog(w.cluster)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (w *catalogWriter) verifyRole(ctx context.Context, isStopping bool) (err er
 
 // watchWriter makes a standby a candidate once the writer has been silent for the timeout.
 func (w *catalogWriter) watchWriter(ctx context.Context, isStopping bool) error {
-	catalogs, catalogError := w.repository.listCatalogs(w.catalog.getVersion()+1, w.clusterID)
+	catalogs, catalogError := w.repository.listCatalogs(w.catalog.getVersion()+1, w.cluster)
 	increments, err := w.repository.listIncrements(w.catalog.getLast().getNext())
 	if err = cmp.Or(catalogError, err); err != nil || len(catalogs)+len(increments) > 0 {
 		// An outage of the store silences the writer too.
@@ -188,8 +188,8 @@ func (w *catalogWriter) readTail(ctx context.Context) error {
 			logDamage(w.logger, err)
 		case err != nil:
 			return err
-		case verifyClusterID(increment.ClusterId, w.clusterID) != nil:
-			return verifyClusterID(increment.ClusterId, w.clusterID)
+		case increment.ClusterId != w.cluster.ClusterID:
+			return w.cluster.verifyLocation(ClusterIdentity{ClusterID: increment.ClusterId})
 		case increment.FormatVersion == minFormatVersion:
 			w.logger.Warn("the last increment has format version 1, which cannot be continued: the backup has a gap until a new base is complete")
 		case !increment.EndsChain && w.catalog.getHighestPosition() == last:

@@ -40,7 +40,7 @@ func TestInterruptedStandbyLeavesTheWriterItsEpoch(t *testing.T) {
 		standby := s.runCommand(settleTime)
 		s.runCommand(settleTime)
 		s.stopAndRestore(standby)
-		if c, err := (repository{s.memoryStore}).readNewestCatalog("own"); err != nil || c.Epoch != 2 {
+		if c, err := (repository{s.memoryStore}).readNewestCatalog(ClusterIdentity{}); err != nil || c.Epoch != 2 {
 			s.Fatalf("the catalog is %+v with error %v, expected epoch 2", c, err)
 		}
 	})
@@ -81,7 +81,7 @@ func TestPausedWriterDamagesNothing(t *testing.T) {
 
 func TestStaleVersionOfTheCatalogIsNotCommitted(t *testing.T) {
 	r := repository{newMemoryStore()}
-	current, stale := &catalog{ClusterID: "own", WriterID: 1}, &catalog{ClusterID: "own", WriterID: 2}
+	current, stale := &catalog{WriterID: 1}, &catalog{WriterID: 2}
 	for range retainedCatalogCount + 1 {
 		if err := r.writeCatalog(current); err != nil {
 			t.Fatal(err)
@@ -93,6 +93,11 @@ func TestStaleVersionOfTheCatalogIsNotCommitted(t *testing.T) {
 }
 
 func TestLocationOfAnotherClusterIsNotChanged(t *testing.T) {
+	t.Run("cluster ID", func(t *testing.T) { checkLocationIsRefused(t, ClusterIdentity{"other", "first"}) })
+	t.Run("formation ID", func(t *testing.T) { checkLocationIsRefused(t, ClusterIdentity{"own", "second"}) })
+}
+
+func checkLocationIsRefused(t *testing.T, other ClusterIdentity) {
 	for _, hasCatalog := range []bool{true, false} {
 		for _, isReadable := range []bool{true, false} {
 			runSimulation(t, func(s *simulation) {
@@ -106,7 +111,7 @@ func TestLocationOfAnotherClusterIsNotChanged(t *testing.T) {
 					fault = failCalls(operationRead, io.ErrUnexpectedEOF, s.listNames("")...)
 				}
 				foreign := s.contents
-				s.memoryStore, s.cluster, s.options.Retention = newMemoryStore(), &fakeSource{clusterID: "other"}, time.Millisecond
+				s.memoryStore, s.cluster, s.options.Retention = newMemoryStore(), &fakeSource{ClusterIdentity: other}, time.Millisecond
 				running := s.runCommand(settleTime + incrementInterval/2)
 				// Another volume is mounted under the running command.
 				running.store.setFault(fault)
@@ -135,7 +140,7 @@ func TestTwoClustersDoNotShareAnEmptyLocation(t *testing.T) {
 			return nil
 		}
 		first := s.startCommand(delayCalls)
-		s.cluster = &fakeSource{clusterID: "other"}
+		s.cluster = &fakeSource{ClusterIdentity: ClusterIdentity{ClusterID: "other"}}
 		second := s.startCommand(delayCalls)
 		time.Sleep(settleTime)
 		if firstError, secondError := first.stop(), second.stop(); !isPermanent(firstError) && !isPermanent(secondError) {
@@ -150,7 +155,7 @@ func TestClusterIDIsReadFromAnyIntactObject(t *testing.T) {
 		s.editObjects(deleteContent, s.listNames("catalog/")...)
 		store := s.newClient(failCalls(operationRead, io.ErrUnexpectedEOF, "bases/", s.listNames("increments/")[0], s.getLastName(incrementDirectory)))
 		startTime := time.Now()
-		if c, err := (repository{newRetryingStore(s.Context(), store)}).loadCatalog(""); err != nil || c.ClusterID != "own" || time.Since(startTime) > 0 {
+		if c, err := (repository{newRetryingStore(s.Context(), store)}).loadCatalog(ClusterIdentity{}); err != nil || c.ClusterID != "own" || time.Since(startTime) > 0 {
 			s.Fatalf("the catalog is %+v with error %v after %v, expected cluster own without a wait", c, err, time.Since(startTime))
 		}
 	})
@@ -167,9 +172,9 @@ func TestChainOfAnEarlierReleaseIsContinuedOnlyWithDigests(t *testing.T) {
 			}
 			store, err := archive.OpenStore(s.Context(), location)
 			s.requireNoError(err)
-			c, err := repository{store}.loadCatalog("")
+			c, err := repository{store}.loadCatalog(ClusterIdentity{})
 			s.requireNoError(err)
-			w := newCatalogWriter(store, c.ClusterID, s.newLogger(), nil)
+			w := newCatalogWriter(store, c.ClusterIdentity, s.newLogger(), nil)
 			s.requireNoError(errors.Join(w.load(s.Context(), false), w.prepareAppend(s.Context())))
 			if (w.end != nil) != isContinued || len(w.catalog.Bases) != 1 || w.catalog.getRestorableTime() != 0 {
 				s.Errorf("%s: the end is %v with catalog %+v, expected an unverified base, and an end: %t", release, w.end, w.catalog, isContinued)

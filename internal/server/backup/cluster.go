@@ -37,6 +37,8 @@ type Cluster struct {
 	addresses []string
 	// statusCount counts the calls of findShards, each of which asks another node first.
 	statusCount int
+	// identity is that of the first statuses.
+	identity ClusterIdentity
 }
 
 // NewCluster returns a Cluster, which the caller closes. It connects when it is used.
@@ -50,7 +52,7 @@ func NewCluster(credentials *client.Credentials) *Cluster {
 // cloneCluster returns a Cluster with the addresses that c knows and with connections of its own, which the caller closes.
 func (c *Cluster) cloneCluster() *Cluster {
 	clone := NewCluster(c.credentials)
-	clone.addresses = c.listAddresses()
+	clone.addresses, clone.identity = c.listAddresses(), c.getIdentity()
 	return clone
 }
 
@@ -151,22 +153,24 @@ func verifyCoverage[Owner slotOwner](owners []Owner) error {
 // Seal makes every shard of the cluster with clusterID refuse actions and sessions for ever, and waits until
 // the earlier actions are decided.
 func (c *Cluster) Seal(ctx context.Context, clusterID string) error {
-	return retryAttempt(ctx, func() error { return c.callSeal(ctx, clusterID, false) })
+	return retryAttempt(ctx, func() error { return c.callSeal(ctx, ClusterIdentity{ClusterID: clusterID}, false) })
 }
 
-// VerifySealed returns an error unless the cluster has clusterID and all its shards are sealed.
-func (c *Cluster) VerifySealed(ctx context.Context, clusterID string) error {
-	return c.callSeal(ctx, clusterID, true)
+// VerifySealed returns an error unless the cluster is the expected one and all its shards are sealed.
+func (c *Cluster) VerifySealed(ctx context.Context, expected ClusterIdentity) error {
+	return c.callSeal(ctx, expected, true)
 }
 
-func (c *Cluster) callSeal(ctx context.Context, clusterID string, checkOnly bool) error {
+func (c *Cluster) callSeal(ctx context.Context, expected ClusterIdentity, checkOnly bool) error {
 	view, err := c.findLeaders(ctx)
 	if err != nil {
 		return err
 	}
 	leaders := view.leaders
-	if view.clusterID != clusterID {
-		return permanentError{fmt.Errorf("the cluster has ID %s, expected %s", view.clusterID, clusterID)}
+	if expected.ClusterID == "" {
+		return permanentError{errors.New("the expected cluster ID is empty")}
+	} else if err := view.verifyEqual(expected); err != nil {
+		return permanentError{err}
 	}
 	responses := make([]*meridianv1.SealShardResponse, len(leaders))
 	err = runOnAll(ctx, len(leaders), len(leaders), func(ctx context.Context, index int) (err error) {

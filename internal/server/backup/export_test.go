@@ -71,7 +71,7 @@ func ReadReaderID(ctx context.Context, location string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	c, err := repository{store}.readNewestCatalog("")
+	c, err := repository{store}.readNewestCatalog(ClusterIdentity{})
 	if err != nil {
 		return 0, err
 	}

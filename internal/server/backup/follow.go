@@ -69,10 +69,10 @@ type follower struct {
 	restorableTime    int64
 }
 
-func newFollower(options FollowOptions, cluster source, clusterID string, store archive.Store) *follower {
+func newFollower(options FollowOptions, cluster source, identity ClusterIdentity, store archive.Store) *follower {
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	steps := &stepRunner{FollowOptions: options, source: cluster, results: make(chan stepResult, stepKindCount), hasGarbage: true}
-	steps.writer = newCatalogWriter(store, clusterID, options.Logger, steps.stopSteps)
+	steps.writer = newCatalogWriter(store, identity, options.Logger, steps.stopSteps)
 	return &follower{FollowOptions: options, source: cluster, writer: steps.writer, steps: steps}
 }
 
@@ -100,7 +100,7 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if reader.view, err = reader.cluster.findShards(ctx); err != nil {
 		return err
 	}
-	return newFollower(options, reader, reader.view.clusterID, store).run(ctx, workContext)
+	return newFollower(options, reader, reader.view.ClusterIdentity, store).run(ctx, workContext)
 }
 
 // newWorkContext returns a context that ends stopTimeout after ctx.
@@ -240,7 +240,7 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 	return increment, readError
 }
 
-// waitUntil returns at deadline, at the end of ctx, or when a base, a deletion or a verification ends, on which further steps wait.
+// waitUntil returns at deadline, at the end of ctx, or when a base or a deletion ends, on which further steps wait.
 func (f *follower) waitUntil(ctx context.Context, deadline time.Time) {
 	for timeout := time.After(time.Until(deadline)); ; {
 		select {
@@ -249,7 +249,7 @@ func (f *follower) waitUntil(ctx context.Context, deadline time.Time) {
 		case <-ctx.Done():
 			return
 		case result := <-f.steps.results:
-			if f.steps.finishStep(result); result.kind <= stepVerify {
+			if f.steps.finishStep(result); result.kind == stepDelete || result.kind == stepUpload {
 				return
 			}
 		}
@@ -273,7 +273,7 @@ func (f *follower) finish(ctx context.Context, startTime time.Time) error {
 // verifyLastIncrement returns nil if the location lists every object that restores the last increment, and if each has been
 // read. It returns a permanent error if one is unusable, or if no base is complete.
 func (f *follower) verifyLastIncrement(ctx context.Context) error {
-	v := verifier{repository: f.writer.newReadRepository(ctx), clusterID: f.writer.clusterID, concurrency: concurrentRequestCount}
+	v := verifier{repository: f.writer.newReadRepository(ctx), clusterID: f.writer.cluster.ClusterID, concurrency: concurrentRequestCount}
 	var firstDamage error
 	for needed := f.writer.catalog.selectRestoreSet(); needed != nil; needed = f.writer.catalog.selectRestoreSet() {
 		var lastDamage error

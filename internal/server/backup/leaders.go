@@ -26,7 +26,7 @@ func (l leader) isKnown() bool { return l.client != nil }
 
 // clusterView is what the statuses of one or more nodes say together.
 type clusterView struct {
-	clusterID          string
+	ClusterIdentity
 	ancestorClusterIDs []string
 	nodes              []node
 	// topologyHosts is the nodes with a replica of the topology group, also those that no status shows as live.
@@ -129,10 +129,30 @@ func (c *Cluster) getStatus(ctx context.Context, address string) (*meridianv1.Cl
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	current, err := meridianv1.NewClusterClient(asked.connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+	if err == nil {
+		err = c.pinIdentity(ClusterIdentity{current.ClusterId, current.FormationId})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
 	}
 	return current, nil
+}
+
+// pinIdentity returns an error if reported differs from what an earlier status had, as when an address leads to another cluster.
+func (c *Cluster) pinIdentity(reported ClusterIdentity) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := reported.verifyEqual(c.identity); err != nil {
+		return err
+	}
+	c.identity = c.identity.merge(reported)
+	return nil
+}
+
+func (c *Cluster) getIdentity() ClusterIdentity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.identity
 }
 
 // mergeStatuses returns the nodes of the newest topology in statuses, and the longest list of shards. Shards are never
@@ -147,7 +167,7 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 			isLive[listed.Id] = isLive[listed.Id] || listed.Live
 		}
 	}
-	view, liveNodes := &clusterView{clusterID: newest.ClusterId, ancestorClusterIDs: newest.AncestorClusterIds}, map[uint32]node{}
+	view, liveNodes := &clusterView{ClusterIdentity: c.getIdentity(), ancestorClusterIDs: newest.AncestorClusterIds}, map[uint32]node{}
 	for _, listed := range newest.Nodes {
 		if address := listed.Location.GetClientAddress(); address != "" {
 			connected, err := c.connect(address)

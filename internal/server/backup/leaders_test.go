@@ -15,3 +15,16 @@ func TestViewHasAChildThatOnlyOneStatusLists(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusOfAnotherFormationIsRefused(t *testing.T) {
+	cluster := new(Cluster)
+	// The formation ID is empty until the cluster has formed.
+	for _, formationID := range []string{"", "first", ""} {
+		if err := cluster.pinIdentity(ClusterIdentity{"own", formationID}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if cluster.pinIdentity(ClusterIdentity{"own", "second"}) == nil {
+		t.Fatal("a status of formation second was accepted after one of formation first")
+	}
+}

@@ -105,7 +105,7 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	if err := findError(failures, func(err error) bool { return isPermanent(err) || errors.Is(err, errLogReleased) }); err != nil {
 		return nil, err
 	}
-	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.view.clusterID, Logs: logs}
+	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.view.ClusterID, Logs: logs}
 	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
 		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
 			return nil, outage

@@ -30,6 +30,7 @@ const (
 	// In minFormatVersion, the nodes did not verify their files, and no increment has EntryDigest values.
 	minFormatVersion = 1
 	// From version 3 on, a continuous backup has a catalog, and an increment may have cuts and lack the credentials.
+	// It is the Formats.Backup of every supported cluster version. The next one may be written only for a cut with its version.
 	formatVersion    = 3
 	manifestFileName = "manifest.json"
 )

@@ -180,7 +180,7 @@ func TestRunsEndAtTheLimitsOfAListing(t *testing.T) {
 		s.stopAndRestore(s.runCommand((maxRunLength + 10) * incrementInterval))
 		s.assertObjectCount(baseDirectory, 1)
 		s.assertObjectCount(catalogDirectory, retainedCatalogCount)
-		c, err := repository{s.memoryStore}.readNewestCatalog("own")
+		c, err := repository{s.memoryStore}.readNewestCatalog(ClusterIdentity{})
 		if s.requireNoError(err); len(c.Runs) != 3 || c.Runs[2].First.sequence != maxRunLength || c.Runs[1].EndTime >= c.Runs[2].StartTime {
 			s.Fatalf("the runs are %v, expected 3, the last from sequence %d and with later times", c.Runs, maxRunLength)
 		}

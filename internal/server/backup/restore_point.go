@@ -28,7 +28,7 @@ func formatExactTime(timestamp int64) string {
 
 // RestorePoint is a time to which a continuous backup can be restored.
 type RestorePoint struct {
-	ClusterID string
+	ClusterIdentity
 	// Warnings names a final gap, the bases that were skipped, and the credentials whose state at the point is not known. Replay adds to it.
 	Warnings []error
 
@@ -81,13 +81,13 @@ func findRestorePointIn(ctx context.Context, store archive.Store, untilTime int6
 	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
 	point.repository.store = newRetryingStore(ctx, store)
 	var err error
-	if point.catalog, err = point.repository.readNewestCatalog(""); err != nil {
+	if point.catalog, err = point.repository.readNewestCatalog(ClusterIdentity{}); err != nil {
 		return nil, err
 	}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
 	}
-	point.ClusterID = point.base.manifest.ClusterId
+	point.ClusterIdentity = GetIdentity(point.base.manifest)
 	return point, nil
 }
 

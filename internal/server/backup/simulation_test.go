@@ -172,7 +172,7 @@ func newTestCut(time int64) *meridianv1.ShardCut {
 
 // fakeSource is a cluster with one shard, whose log index is the time in milliseconds.
 type fakeSource struct {
-	clusterID string
+	ClusterIdentity
 	// releasedIndex is the last entry that the log no longer has.
 	releasedIndex atomic.Uint64
 	// recordedTime is the metric of the last backup, in Unix nanoseconds.
@@ -192,7 +192,7 @@ func (s *fakeSource) readIncrement(_ context.Context, end chainEnd) (*meridianv1
 	time.Sleep(time.Millisecond)
 	cut := getPresentCut()
 	log := &meridianv1.ShardLog{Shard: 1, AfterIndex: cut.Index - 1, LastIndex: cut.Index}
-	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: s.clusterID, Logs: []*meridianv1.ShardLog{log}}
+	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: s.ClusterID, Logs: []*meridianv1.ShardLog{log}}
 	if end == nil {
 		return increment, nil
 	}
@@ -212,7 +212,9 @@ func (s *fakeSource) copyBase(ctx context.Context, output transfer) (*meridianv1
 	if err == nil {
 		err = sleepFor(ctx, baseDuration)
 	}
-	return &meridianv1.BackupManifest{FormatVersion: formatVersion, ClusterId: s.clusterID, CompleteTime: shard.Cut.Time, Shards: []*meridianv1.ShardBackup{shard}}, err
+	return &meridianv1.BackupManifest{
+		FormatVersion: formatVersion, ClusterId: s.ClusterID, FormationId: s.FormationID, CompleteTime: shard.Cut.Time, Shards: []*meridianv1.ShardBackup{shard},
+	}, err
 }
 
 func (*fakeSource) updateView(context.Context) error             { return nil }
@@ -235,7 +237,7 @@ func runSimulation(t *testing.T, run func(s *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		// The timer of each command's stopTimeout ends within the bubble.
 		t.Cleanup(func() { time.Sleep(2 * stopTimeout) })
-		run(&simulation{t, newMemoryStore(), &fakeSource{clusterID: "own"}, FollowOptions{BaseInterval: DefaultBaseInterval}})
+		run(&simulation{t, newMemoryStore(), &fakeSource{ClusterIdentity: ClusterIdentity{"own", "first"}}, FollowOptions{BaseInterval: DefaultBaseInterval}})
 	})
 }
 
@@ -259,7 +261,7 @@ func (s *simulation) startCommand(fault storeFault) *simulatedCommand {
 		defer close(started.ended)
 		defer cancelWork()
 		err = f.run(ctx, workContext)
-	}(newFollower(options, s.cluster, s.cluster.clusterID, started.store))
+	}(newFollower(options, s.cluster, s.cluster.ClusterIdentity, started.store))
 	started.wait = func() error {
 		<-started.ended
 		return err

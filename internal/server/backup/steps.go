@@ -112,7 +112,7 @@ func (r *stepRunner) removeRecords(names ...string) {
 // prepareVerification calls onIntact if the step finds no damage.
 func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 	return func(ctx context.Context) (func(), error) {
-		v := verifier{repository: r.writer.newReadRepository(ctx), clusterID: r.writer.clusterID, concurrency: concurrentRequestCount}
+		v := verifier{repository: r.writer.newReadRepository(ctx), clusterID: r.writer.cluster.ClusterID, concurrency: concurrentRequestCount}
 		if next.kind == stepScrubLatest || next.kind == stepScrubEarlier {
 			const scrubKindCount = 2
 			v.readsAll, v.concurrency, v.store = true, 1, pacedStore{v.store, ctx, max(1, r.ScrubBytesPerSecond/scrubKindCount)}

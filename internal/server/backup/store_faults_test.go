@@ -51,7 +51,7 @@ func TestScrubFindsLateDamageAndRepairs(t *testing.T) {
 			// The second change undoes the first.
 			s.editObjects(changeLastByte, s.listNames("base-parts/")[0], s.listNames("increments/")[100])
 			time.Sleep(20 * time.Minute)
-			c, err := repository{s.memoryStore}.readNewestCatalog("own")
+			c, err := repository{s.memoryStore}.readNewestCatalog(ClusterIdentity{})
 			if s.requireNoError(err); c.Bases[0].State != expected || c.Runs[1].State != expected {
 				s.Fatalf("the states are %s and %s, expected %s", c.Bases[0].State, c.Runs[1].State, expected)
 			}

@@ -64,7 +64,7 @@ func newFakeNodeReader(t *testing.T, n *fakeNode) *logReader {
 // startFollowerInStoreOutage runs a follower with a known end of its chain, whose store fails every listing.
 func startFollowerInStoreOutage(t *testing.T, reader *logReader) {
 	store := newMemoryStore().newClient(failCalls(operationList, errInjectedOutage, ""))
-	f := newFollower(FollowOptions{Logger: slog.New(slog.DiscardHandler)}, reader, "own", store)
+	f := newFollower(FollowOptions{Logger: slog.New(slog.DiscardHandler)}, reader, ClusterIdentity{}, store)
 	f.writer.role, f.writer.end = roleWriter, chainEnd{}
 	reader.notifications.Go(func() {
 		for sleepFor(t.Context(), retryInterval) == nil {

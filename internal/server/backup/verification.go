@@ -173,7 +173,7 @@ func VerifyLocation(ctx context.Context, location string, reportDamage func(erro
 		return 0, 0, err
 	}
 	source := repository{newRetryingStore(ctx, store)}
-	c, err := source.loadCatalog("")
+	c, err := source.loadCatalog(ClusterIdentity{})
 	if err != nil {
 		return 0, 0, err
 	}
@@ -189,6 +189,6 @@ func VerifyLocation(ctx context.Context, location string, reportDamage func(erro
 
 // hasExpired reports whether the writer's retention has removed the record since it was loaded.
 func (r repository) hasExpired(loaded record) bool {
-	c, err := r.readNewestCatalog("")
+	c, err := r.readNewestCatalog(ClusterIdentity{})
 	return err == nil && len(c.Bases) > 0 && c.findRecord(loaded.getName()) == nil && !c.Bases[0].First.isBefore(loaded.Last)
 }
