@@ -27,7 +27,8 @@ func (s *Shard) CaptureRepeatState(c *command.Command) RepeatState {
 		if state := s.sessions.byLocation[c.Actor]; state != nil {
 			copied := *state
 			copied.unconfirmed, copied.waiters = slices.Clone(state.unconfirmed), nil
-			captured.session, captured.isSessionSettled = &copied, !s.isAwaitingConfirmations(state) && !(state.isOpening && c.Flag)
+			endsOpening := state.isOpening && c.Flag
+			captured.session, captured.isSessionSettled = &copied, !s.isAwaitingConfirmations(state) && !endsOpening
 		}
 	default:
 		captured.isFreezeSettled = s.freezeJobs.byKey[getCancellationKey(c.Actor)] == nil

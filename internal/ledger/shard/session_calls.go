@@ -34,8 +34,8 @@ func (state *session) makeResponse(call sessionCall, timestamp int64) *meridianv
 	if isLive {
 		ended = state.revoked
 	}
-	switch {
-	case !state.isFenced(ended) && !(isLive && call.acceptsPartialFence):
+	switch isPartialOpen := isLive && call.acceptsPartialFence; {
+	case !state.isFenced(ended) && !isPartialOpen:
 		refusal := newError(meridianv1.Code_CODE_UNAVAILABLE,
 			"incarnation %d of location %d has ended, but may still commit on the shards %v, which have not confirmed that",
 			ended, call.location, state.unconfirmed)

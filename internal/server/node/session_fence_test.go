@@ -18,7 +18,8 @@ func findLocations(status *meridianv1.ClusterStatus, stoppedIDs []uint32, count 
 	for location := uint64(1); len(locations) < count && location < command.SlotCount; location++ {
 		slot := uint32(command.AccountSlot(location))
 		if slices.ContainsFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool {
-			return shard.FirstSlot <= slot && slot <= shard.LastSlot && !(slices.Contains(shard.Placement, stoppedIDs[0]) && slices.Contains(shard.Placement, stoppedIDs[1]))
+			isStopped := slices.Contains(shard.Placement, stoppedIDs[0]) && slices.Contains(shard.Placement, stoppedIDs[1])
+			return shard.FirstSlot <= slot && slot <= shard.LastSlot && !isStopped
 		}) {
 			locations = append(locations, location)
 		}

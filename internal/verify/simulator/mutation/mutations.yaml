@@ -164,8 +164,8 @@
   expected_violation: "without accept_partial_fence"
   target: ledger
   file: internal/ledger/shard/session_calls.go
-  original: "!(isLive && call.acceptsPartialFence):"
-  mutated: "!isLive:"
+  original: "isPartialOpen := isLive && call.acceptsPartialFence;"
+  mutated: "isPartialOpen := isLive;"
 - name: session-reported-revoked-before-its-fence
   expected_violation: "after its session was revoked"
   target: ledger
