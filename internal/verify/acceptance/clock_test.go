@@ -80,7 +80,7 @@ func (s *scenario) waitForTimeUncertainty(nodeCount int, expected time.Duration)
 			}
 		}
 		if matchCount != nodeCount {
-			return fmt.Errorf("%d nodes have an uncertainty of %v, expected %d: %v, %v", matchCount, expected, nodeCount, status.GetNodes(), err)
+			return fmt.Errorf("%d nodes have an uncertainty of %v, expected %d: %v, %w", matchCount, expected, nodeCount, status.GetNodes(), err)
 		}
 		return nil
 	})
