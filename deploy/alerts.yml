@@ -82,6 +82,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The continuous backup is over two minutes behind: check `meridian backup --follow`."}
+      - alert: MeridianUpgradeUnfinished
+        expr: max(meridian_binary_cluster_version) > max(meridian_active_cluster_version)
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "An upgrade began over a day ago: finish it with `meridian finalize-upgrade`, or roll it back."}
       - alert: MeridianDiskFillsWithinADay
         expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
         for: 5m

@@ -135,6 +135,17 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="MeridianSettlementLag", severity="page"}', value: 1}]
 
+  - name: an upgrade that is unfinished after a day makes a ticket
+    interval: 4m
+    input_series:
+      - {series: 'meridian_groups{instance="a"}', values: 0x420}
+      - {series: 'meridian_binary_cluster_version{instance="a"}', values: 5x420}
+      - {series: 'meridian_active_cluster_version{instance="a"}', values: 4x390 5x29}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 23h, exp_samples: []}
+      - {expr: *firing, eval_time: 25h, exp_samples: [{labels: '{alertname="MeridianUpgradeUnfinished", severity="ticket"}', value: 1}]}
+      - {expr: *firing, eval_time: 27h, exp_samples: []}
+
   # The test's time starts at 0, which also stands for a cluster without a backup. Node b has an outdated topology.
   - name: a missing or old backup makes a ticket
     interval: 4m

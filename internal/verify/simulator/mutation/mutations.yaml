@@ -433,6 +433,21 @@
   file: internal/storage/wal/files.go
   original: "file.SyncData(), evictCachedPages(file), "
   mutated: "file.SyncData(), "
+- name: switch-before-all-have-stored
+  test: TestSwitchWaitsUntilEveryNodeHasStoredTheVersion
+  file: internal/cluster/topology/upgrade.go
+  original: " && len(p.listUnpreparedNodes(p.observer.getReport)) == 0"
+  mutated: ""
+- name: admit-an-outdated-binary
+  test: TestOutdatedBinaryIsToldAndRefused
+  file: internal/cluster/transport/version.go
+  original: "VerifyRequired(peer.required)"
+  mutated: "VerifyRequired(0)"
+- name: ready-beside-a-lost-node
+  test: TestNodeAtNewAddressIsReadyOnceItHasReplacedTheSilentNodeOfItsRack
+  file: internal/cluster/topology/readiness.go
+  original: "if err == nil && isNew {"
+  mutated: "if false {"
 - name: form-with-a-minority
   test: TestFormationNeedsRunningProcessesInDistinctRacks
   file: internal/cluster/topology/formation.go
