@@ -1,4 +1,4 @@
-# A backup has a credential that was created after its cut (open)
+# A backup has a credential that was created after its cut
 
 **Found by** an independent tester (a model) of the backup tools.
 
@@ -11,3 +11,5 @@
 **Cost.** The credentials are those of the time of the listing.
 
 **Test.** `TestKnownIssueBackupHasACredentialCreatedAfterItsCut`.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.

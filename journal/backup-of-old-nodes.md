@@ -12,3 +12,5 @@ can give a later one; otherwise it would take bases without a pause.
 **Cost.** A backup of such nodes reads its files once more. The increments of a continuous backup always have version 2, so only the new release restores those.
 
 **Test.** `TestBackupOfNodesOfAnEarlierReleaseIsNotLabelledAsVerifiedByThem`.
+
+**Later.** The command refuses nodes of earlier releases.

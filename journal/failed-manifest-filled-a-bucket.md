@@ -20,3 +20,5 @@ Deleting them by age was not built: a running command may repeat their manifest 
 **Tests.** `TestFailedManifestIsRepeatedIfNoLaterBaseFits` fails without the fix. It reads every base back from the store, and requires two further bases after the retention.
 Its first version checked only the returned value, and an independent tester (a model) showed that it passed without the write of the manifest. `TestFailedManifestIsNotRepeatedForATruncatedPart` covers the check.
 `TestFailedManifestOfTheFirstBaseIsRepeated` covers a location without any manifest.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.

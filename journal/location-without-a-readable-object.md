@@ -1,4 +1,4 @@
-# A location without a readable object looks like an outage for ever (open)
+# A location without a readable object looks like an outage for ever
 
 **Found by** a developer (a model), as a limit of [the detection of unreadable objects](listed-but-unreadable-object.md).
 
@@ -13,3 +13,5 @@ It was undone, because it [could continue an ended chain](control-increment-cont
 
 **Tests.** `TestKnownIssueBackupWithoutAReadableObjectReportsAnOutage` shows it. `TestStartingFollowerRefusesAnUnreadableLocation` covers the start.
 A fix must also pass `TestReadOutageCausesNoGapAndNoBase` and `TestNoIncrementIsStoredAtAnotherUnreadableLocation`.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.

@@ -1,4 +1,4 @@
-# Objects that the store refuses to return prevent a new base (open)
+# Objects that the store refuses to return prevent a new base
 
 **Found by** an independent tester (a model) of the backup's fixes.
 
@@ -10,3 +10,5 @@
 This case would also need a fix for [a location without a readable object](location-without-a-readable-object.md).
 
 **Test.** `TestKnownIssueRefusedObjectsPreventANewBase`.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.

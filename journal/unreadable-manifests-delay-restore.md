@@ -1,4 +1,4 @@
-# Unreadable manifests after `--until` delay a restore (open)
+# Unreadable manifests after `--until` delay a restore
 
 **Found by** an independent tester (a model) of the backup's fixes.
 
@@ -9,3 +9,5 @@
 **Considered, not built.** Skipping a manifest at its first failed read would let a transient error select an older base, from which a gap or a lost increment may prevent the restore.
 
 **Test.** `TestKnownIssueRestoreWaitsForUnreadableLaterManifests`.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.

@@ -12,3 +12,5 @@
 
 **Test.** `TestIncrementKeepsItsCutsIfTheFirstLeaderIsLostAfterItsLogWasRead`.
 `TestKnownIssueUntilCannotNameATimeAfterTheLastListing` shows the loss of every leader.
+
+**Later.** [The catalog](backup-catalog.md) removed what this entry left open.
