@@ -105,6 +105,9 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 - [A consistent cut for backups](backup.md)
 - [Continuous backup](continuous-backup.md)
+- [A catalog for the continuous backup](backup-catalog.md)
+- [Nodes store the positions of a backup's log readers](stored-log-readers.md)
+- [Three assumptions about S3](s3-assumptions.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Nodes at new addresses, and containers](moving-nodes.md)
 - [The console: outages, complete lists and supply over time](console.md)
@@ -136,7 +139,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
 - [A backup lacked the child of a split that the topology group had not recorded](backup-during-unrecorded-split.md)
-- [A backup has a credential that was created after its cut (open)](backup-has-a-later-credential.md)
+- [A backup has a credential that was created after its cut](backup-has-a-later-credential.md)
 - [During a bucket outage the backup reconnected late to a restarted node](backup-lost-nodes-during-a-store-outage.md)
 - [A backup lacked a revocation that preceded its cut](backup-missed-a-revocation.md)
 - [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
@@ -360,7 +363,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [The feed refused a record's position at an earlier restore's cut](record-at-an-earlier-cut.md)
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
-- [Objects that the store refuses to return prevent a new base (open)](refused-objects-prevent-new-base.md)
+- [Objects that the store refuses to return prevent a new base](refused-objects-prevent-new-base.md)
 - [Base parts in cold storage stopped the retention](refused-part-stopped-retention.md)
 - [`OnRevoked` did not run while reads kept the link busy](renewal-link-hid-revocation.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
@@ -465,7 +468,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore](unreadable-increments-delay-restore.md)
-- [Unreadable manifests after `--until` delay a restore (open)](unreadable-manifests-delay-restore.md)
+- [Unreadable manifests after `--until` delay a restore](unreadable-manifests-delay-restore.md)
 - [Unreadable manifests delay a backup's start](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
 - [`--until` refused a stored backlog after the loss of the first shard](until-lost-with-first-leader.md)

@@ -529,3 +529,33 @@
   file: internal/ledger/market/reports.go
   original: "if first.Quantity > settled.Quantity {"
   mutated: "if false {"
+- name: restart-forgets-log-readers
+  test: TestRestartedReplicasKeepEntriesForTheirReader
+  file: internal/cluster/replica/log_readers.go
+  original: "for readerID, indexes := range stored {"
+  mutated: "for readerID, indexes := range stored {\n\t\tif len(indexes) > 0 {\n\t\t\tcontinue\n\t\t}"
+- name: increment-is-not-read-back
+  test: TestObjectThatIsStoredDamagedIsNeverReportedAsBackedUp
+  file: internal/server/backup/catalog_writer.go
+  original: "w.repository.verifyContent(at.getIncrementName(), content) == nil"
+  mutated: "true"
+- name: scrub-only-lists
+  test: TestRunningBackupReplacesEachDamagedObject
+  file: internal/server/backup/steps.go
+  original: "v.store = true, 1,"
+  mutated: "v.store = false, 1,"
+- name: chain-starts-without-reservation
+  test: TestPausedWriterDamagesNothing
+  file: internal/server/backup/catalog_writer.go
+  original: "if err := w.commit(); err != nil {\n\t\t\treturn 0, err"
+  mutated: "if err := error(nil); err != nil {\n\t\t\treturn 0, err"
+- name: deletion-ignores-the-epoch
+  test: TestPausedWriterDamagesNothing
+  file: internal/server/backup/steps.go
+  original: "if err := r.verifyEpoch(c); err != nil {"
+  mutated: "if err := error(nil); err != nil {"
+- name: retention-counts-a-damaged-base
+  test: TestRetentionPlan
+  file: internal/server/backup/planner.go
+  original: "isExpired(base) && (base.isUsable() || base.State == stateCold)"
+  mutated: "isExpired(base)"
