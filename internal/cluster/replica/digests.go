@@ -51,8 +51,8 @@ type Digest struct {
 
 // DigestStatus is the leader's view of the comparison. It is zero on a follower.
 type DigestStatus struct {
-	// ConfirmedIndex is the last index at which a quorum had this replica's digest.
-	ConfirmedIndex uint64
+	// ConfirmedIndex is the last index at which a quorum had this replica's digest, and MatchedIndex the last at which another voter had.
+	ConfirmedIndex, MatchedIndex uint64
 	// MissingIndex is the last index at which another replica had no digest.
 	MissingIndex uint64
 	// HasWitness reports whether another voter is active and applies the log, so that its digests can be expected.
@@ -189,7 +189,7 @@ func (g *group) tickDigests() {
 func (g *group) updateDispute(tally *digestTally) {
 	var disputing []ID
 	for _, m := range g.members {
-		if m.damageLevel == damageFailed {
+		if m.damageLevel == damageFailed || m.isMissing {
 			// The state that the digests describe is lost.
 			m.digests = memberDigests{}
 		} else if m.digests.mismatchIndex > tally.ConfirmedIndex {
@@ -221,10 +221,8 @@ func (g *group) tallyDigest(source ID, digest Digest) {
 	}
 	for _, m := range g.members {
 		reported := m.digests.reported.find(digest.Index)
-		if reported.Value != 0 && own.Value != 0 {
-			if m.digests.mismatchIndex = 0; reported.Value != own.Value && reported.Build == own.Build {
-				m.digests.mismatchIndex = digest.Index
-			}
+		if m != self && reported.Value != 0 && own.Value != 0 {
+			g.compareWithLeader(m, reported, own)
 		}
 		if m != self && g.isOutvoted(reported, majorityValue) {
 			g.sendMessage(message{kind: messageOutvoted, to: m.id, term: g.hardState.term, entry: entryID{index: digest.Index}, number: majorityValue})
@@ -232,6 +230,15 @@ func (g *group) tallyDigest(source ID, digest Digest) {
 	}
 	if g.isOutvoted(own, majorityValue) {
 		g.acceptVerdict(digest.Index, majorityValue)
+	}
+}
+
+func (g *group) compareWithLeader(m *member, reported, own Digest) {
+	switch m.digests.mismatchIndex = 0; {
+	case reported.Value == own.Value && g.configuration.hasVoter(m.id):
+		g.leading.digests.MatchedIndex = max(g.leading.digests.MatchedIndex, own.Index)
+	case reported.Value != own.Value && reported.Build == own.Build:
+		m.digests.mismatchIndex = own.Index
 	}
 }
 

@@ -125,7 +125,7 @@ func TestDigestCountsOnlyAgainstItsOwnBuild(t *testing.T) {
 func TestLeaderLearnsOfConfirmedAndMissingDigests(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	index := c.reportDigests(makeDigests(correctValue, correctValue, 0)...)
-	expected := DigestStatus{ConfirmedIndex: index, MissingIndex: index, HasWitness: true}
+	expected := DigestStatus{ConfirmedIndex: index, MatchedIndex: index, MissingIndex: index, HasWitness: true}
 	c.waitUntil("the machine has the status", func() bool { return c.nodes[0].machines[testGroup].group.GetDigestStatus() == expected })
 	c.expectDamagedStateCounts(0, 0, 0)
 }
@@ -142,4 +142,14 @@ func TestVerdictDoesNotApplyToTheNextMachine(t *testing.T) {
 	c.nodes[1].machines[testGroup].group.ReportDigest(Digest{Index: index, Value: correctValue})
 	c.RunFor(time.Second)
 	c.expectDamagedStateCounts(0, 0, 0)
+}
+
+func TestDisputeEndsWithTheDiskOfTheOtherReplica(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.reportDigests(makeDigests(correctValue, 1)...)
+	c.waitUntil("the dispute is reported", func() bool { return c.nodes[0].getStatus().DisputingReplicas != nil })
+	c.cutPower(c.nodes[1])
+	c.nodes[1].Disk().Wipe()
+	c.startNodes(c.nodes[1])
+	c.waitUntil("the dispute has ended", func() bool { return c.nodes[0].getStatus().DisputingReplicas == nil })
 }

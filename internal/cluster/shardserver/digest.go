@@ -111,8 +111,8 @@ func (s *Server) logDigestInput(now time.Duration) {
 	s.proposer.addControlInput(inputDigest, uint64(flags))
 }
 
-// confirmState calls done on the apply queue once the state up to now may be copied: a quorum has the same digest, or no other
-// replica can tell and none disputes it. Otherwise the error wraps replica.ErrUnconfirmedState. Close waits for done.
+// confirmState calls done on the apply queue once the state up to now may be copied: no replica disputes it, and another voter
+// has the same digest or none can tell. Otherwise the error wraps replica.ErrUnconfirmedState. Close waits for done.
 // It is safe on the apply queue and in a background task.
 func (s *Server) confirmState(done func(error)) {
 	s.backgroundCount.Add(1)
@@ -141,7 +141,7 @@ func (c *confirmation) poll() {
 	switch status := s.group.GetDigestStatus(); {
 	case s.isStopped():
 		err = fmt.Errorf("%w: %w", replica.ErrUnconfirmedState, errReplicaStopped)
-	case c.protocolIndex != 0 && status.ConfirmedIndex >= c.protocolIndex:
+	case c.protocolIndex != 0 && status.MatchedIndex >= c.protocolIndex && !status.IsDisputed:
 	case status.HasWitness && s.options.Runtime.MonotonicTime() < c.deadline:
 		s.queue.PostAfter(pollInterval, c.poll)
 		return

@@ -44,6 +44,7 @@ type ledgerSystem struct {
 	clients           *traffic.Clients
 	// stateDigests holds the first digest that any replica reported after each entry.
 	stateDigests map[appliedEntry]uint64
+	digests      *digestObserver
 	// queryContext ends with the simulation.
 	queryContext   context.Context
 	initialSlotMap *command.SlotMap
@@ -74,6 +75,7 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		historyOptions: history.Options{
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
 		},
+		digests:           newDigestObserver(),
 		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
@@ -108,12 +110,12 @@ func (l *ledgerSystem) startNode(n *node) error {
 	if err := wal.SyncDirectory(process.FS(), "/"); err != nil {
 		return err
 	}
-	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
+	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions, BuildID: l.digests.drawBuildID(l.simulation)}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
 	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
-		if process.IsAlive() {
+		if process.IsAlive() && !l.digests.hasWrongResults(n) {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
 		}
 		if process.IsAlive() && !l.observer.skipsEntries {
@@ -126,9 +128,11 @@ func (l *ledgerSystem) startNode(n *node) error {
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
-		LogMirror:       n.checker.Mirror,
-		WrapNetwork:     func(network platform.Network) platform.Network { return l.observeSends(n, network) },
-		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
+		LogMirror:   n.checker.Mirror,
+		WrapNetwork: func(network platform.Network) platform.Network { return l.observeSends(n, network) },
+		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine {
+			return l.observer.observeMachines(n, l.observeDigests(n, open))
+		},
 	})
 	if err != nil {
 		return err

@@ -108,9 +108,12 @@ func Run(options Options) (result Result, violation error) {
 	case TargetLedger:
 		queryContext, stopQueries := context.WithCancel(context.Background())
 		defer stopQueries()
-		if s.system, violation = newLedgerSystem(queryContext, s); violation != nil {
-			return Result{}, violation
+		ledger, err := newLedgerSystem(queryContext, s)
+		if err != nil {
+			return Result{}, err
 		}
+		s.system = ledger
+		ledger.digests.drawConditions(s)
 	default:
 		return Result{}, fmt.Errorf("target %q, expected %q or %q", options.Target, TargetReplica, TargetLedger)
 	}
@@ -137,6 +140,9 @@ func (s *simulation) runPhases() {
 		return
 	}
 	s.system.startClients()
+	if ledger, isLedger := s.system.(*ledgerSystem); isLedger {
+		ledger.scheduleMemoryDamage()
+	}
 	injector.scheduleFault()
 	if s.RunUntil(s.hasFailed, faultPhaseDuration) {
 		return

@@ -13,16 +13,12 @@ import (
 // histories. Clients and audits see only leaders, so nothing else finds a wrong row on a follower. It ends the
 // run: the machines get no further entry.
 func (l *ledgerSystem) compareStoredState() {
-	if !l.waitUntil("the cluster is healthy at the end", l.isHealthy) {
+	if !l.waitUntil("the cluster is healthy at the end", l.isHealthy) || !l.waitUntil("all replicas report equal digests", l.haveEqualDigests) {
 		return
 	}
 	leaders, shards := l.findLeaders(), l.getTopology().Shards()
 	for _, shard := range shards {
 		l.observer.groups[replica.GroupID(shard.Id)].endLog()
-	}
-	type shardReplica struct {
-		shard command.ShardID
-		node  *node
 	}
 	var pending []shardReplica
 	for _, shard := range shards {
