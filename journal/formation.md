@@ -21,7 +21,7 @@ A voter that restarts between the formation and the answer must get the same ID,
 So a joining node stores a nonce before its first call. Its join key also covers its location, so that clones of one directory stay distinct.
 
 **What cannot be prevented.** The directory of `init`, a valid token and new, empty nodes are exactly the inputs of a real first start. Each formation therefore draws an ID, which
-the nodes' certificates carry. Nodes refuse another formation, a Go client pins the first that it reaches, and `credential create` writes the ID into its file.
+the nodes' certificates carry. Nodes refuse another formation, a Go client pins the first that it reaches, `credential create` writes the ID into its file, and backups record it.
 The files of `init` are older than the ID, so a new process that uses one and reaches only the second cluster accepts it.
 
 **Earlier releases.** A cluster that they left with one voter keeps that replica and grows as before. The replica no longer recovers alone, so after a reboot the operator confirms its disk.
