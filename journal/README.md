@@ -232,6 +232,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
+- [The log replayed a frame whose sync had failed](failed-sync-left-clean-pages.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
 - [One failed manifest left a bucket no space for later bases](failed-manifest-filled-a-bucket.md)
 - [A damaged replica released the entries that the only intact one needed](failed-replica-released-its-log.md)
@@ -354,6 +355,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A mint in a queued large move left the quota's window early](queued-move-doubles-quota.md)
 - [A wrong rack could not be corrected after a restart of the first node](rack-correction-was-blocked.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
+- [An old disk after a promotion lost acknowledged actions](old-disk-after-promotion.md)
 - [One reader blocked the large queries of other credentials](reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
@@ -441,6 +443,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
 - [A store outage uses up the wait for a silent node](store-outage-uses-gap-timeout.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
+- [A peer answered a copy before it had saved its lineage](unsaved-lineage.md)
 - [A node whose disk had recovered got no replica](sync-latency-of-an-idle-node.md)
 - [Another cluster took a backup's location over during a partial outage](takeover-during-partial-outage.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)

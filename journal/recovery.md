@@ -154,6 +154,7 @@ answered something. In an earlier run of 300,000 schedules, 501 ended that way, 
 
 ## Limits
 
+- These runs had no learners and no voter set below the initial size, and so missed [a loss after a promotion](old-disk-after-promotion.md).
 - If no replica that knows itself to be a voter reaches some floor, the group waits for an operator. That happens
   when the only log with an uncommitted tail is rolled back right after it answered probes. No replica can tell it from a
   lost commit. A new voter that had not learned of its promotion was a second case ([rack-loss-during-move.md](rack-loss-during-move.md)).
