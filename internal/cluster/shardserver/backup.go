@@ -127,17 +127,23 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 }
 
 // Resume resumes the channels. If done gets no error, the checkpoint has every action that the shard
-// acknowledged before Cut.
+// acknowledged before Cut, and no replica disputes its state.
 func (b *Backup) Resume(done func(error)) {
 	s := b.server
 	s.post(func() {
 		b.resumeChannels()
 		s.group.ConfirmLeadership(b.leadership, func(confirmed bool) {
-			if confirmed && b.isCut {
-				done(nil)
-			} else {
+			if !confirmed || !b.isCut {
 				done(errBackupInterrupted)
+				return
 			}
+			s.confirmState(func(err error) {
+				// Only a leader learns of the other replicas' digests.
+				if err == nil && s.leadership != b.leadership {
+					err = errBackupInterrupted
+				}
+				done(err)
+			})
 		})
 	})
 }

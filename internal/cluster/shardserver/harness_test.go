@@ -40,8 +40,8 @@ type testGroup struct {
 	isSaving    bool
 	hasMajority bool
 	loggedBytes int
-	// digests has those of the server and of the follower.
-	digests      []replica.Digest
+	// onCommit, if set, receives each entry.
+	onCommit     func(index uint64, data []byte)
 	digestStatus replica.DigestStatus
 }
 
@@ -50,13 +50,16 @@ func (g *testGroup) ScheduleRound(submit func())  { g.queue.PostAfter(commitDela
 func (g *testGroup) ReportCorruption(err error)   { panic(err) }
 func (g *testGroup) ReportLatentDamage(err error) { panic(err) }
 
-func (g *testGroup) ReportDigest(digest replica.Digest)    { g.digests = append(g.digests, digest) }
+func (g *testGroup) ReportDigest(replica.Digest)           {}
 func (g *testGroup) GetDigestStatus() replica.DigestStatus { return g.digestStatus }
 
 func (g *testGroup) Propose(_ replica.Leadership, data []byte) {
 	if g.hasMajority {
 		g.queue.PostAfter(commitDelay, func() {
 			g.index, g.loggedBytes = g.index+1, g.loggedBytes+len(data)
+			if g.onCommit != nil {
+				g.onCommit(g.index, data)
+			}
 			if g.server.Apply(g.index, data); g.follower != nil {
 				g.follower.Apply(g.index, data)
 			}

@@ -103,6 +103,9 @@ func (p *replicaPair) commit(f *fragment, remoteVotes [][]byte, outcome *command
 	if !records[0].EqualVT(records[1]) {
 		p.t.Fatalf("replicas disagree on the effects of %+v:\n%v\n%v", f.command, records[0], records[1])
 	}
+	if first, second := p.replicas[0].TakeDigest(), p.replicas[1].TakeDigest(); first != second {
+		p.t.Fatalf("replicas have the digests %016x and %016x after %+v", first, second, f.command)
+	}
 	return records[0].Effects
 }
 

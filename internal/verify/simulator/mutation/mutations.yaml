@@ -559,3 +559,38 @@
   file: internal/server/backup/planner.go
   original: "isExpired(base) && (base.isUsable() || base.State == stateCold)"
   mutated: "isExpired(base)"
+- name: checkpoint-omits-digest
+  expected_violation: "reports digest"
+  target: ledger
+  file: internal/cluster/shardserver/checkpoint.go
+  original: "digest: s.digests.chain}"
+  mutated: "digest: s.checkpoints.durable.digest}"
+- name: digest-has-changes-before-its-entry
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/cluster/shardserver/digest.go
+  original: "\ts.shard.TakeDigest()\n"
+  mutated: ""
+- name: outvoted-replica-goes-on
+  expected_violation: "all replicas report equal digests"
+  test: TestOutvotedReplicasAreRebuilt
+  target: ledger
+  file: internal/cluster/replica/digests.go
+  original: "own.Value != 0 && own.Value != majorityValue {"
+  mutated: "own.Value == 1<<63 {"
+- name: leader-outvotes-without-a-quorum
+  expected_violation: "undamaged node"
+  target: ledger
+  file: internal/cluster/replica/digests.go
+  original: "own, majorityValue := self.digests.reported.find(digest.Index), g.findMajorityValue(digest.Index)"
+  mutated: "own := self.digests.reported.find(digest.Index); majorityValue := own.Value"
+- name: snapshot-of-unconfirmed-state
+  test: TestCopiesWaitForTheOtherReplicas
+  file: internal/cluster/shardserver/checkpoint.go
+  original: "s.confirmState(func(err error) { done(checkpoint, err) })"
+  mutated: "done(checkpoint, nil)"
+- name: reserved-plan-changes-damaged-account
+  test: TestNoActionOrReadUsesADamagedBalance
+  file: internal/ledger/economy/account.go
+  original: "a.verifyScalars()"
+  mutated: ""
