@@ -156,7 +156,7 @@ func TestShortFailureOfOneObjectIsNoDamage(t *testing.T) {
 func TestLastCheckRepeatsFailedCalls(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
 		running, recoveryTime := s.runCommand(settleTime), time.Now().Add(stopTimeout/2)
-		running.store.setFault(func(called operation, name string) error {
+		running.store.setFault(func(_ operation, name string) error {
 			if strings.HasPrefix(name, "base") && time.Now().Before(recoveryTime) {
 				return syscall.ECONNRESET
 			}
