@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/cluster/transport"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 const (
@@ -46,6 +47,8 @@ func (p *process) refuseEarlierRelease(ctx context.Context, options transport.Op
 	others := slices.DeleteFunc(slices.Clone(p.cached.Nodes), func(node *meridianv1.NodeRecord) bool {
 		return node.Id == p.identity.Node || node.State == meridianv1.NodeState_NODE_STATE_REMOVED || node.Binary != nil || node.Location == nil
 	})
+	// The certificates of those releases name no formation.
+	options.IdentifyPeer = auth.GetPeerNodeID
 	var probes errgroup.Group
 	for _, node := range others[:min(len(others), maxProbedNodeCount)] {
 		probes.Go(func() error {
