@@ -24,6 +24,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [A mint quota for the whole cluster](cluster-mint-quota.md)
 - [A log that never blocks](log-queue.md)
 - [Tagged sections in a shard's checkpoint](state-sections.md)
+- [A session's end is reported only once every shard enforces it](session-fences.md)
+- [Every shard enforces a credential's revocation](revocations-in-shards.md)
 - [A cluster forms with all its voters](formation.md)
 
 ## The network path
