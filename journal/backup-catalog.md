@@ -35,6 +35,7 @@ states need no change. `verifyParts` and `partReader` are the two functions that
 
 - Every byte is read back once, and the scrub reads at most `--scrub-rate`. `meridian backup` reads its output once.
 - One simulated hour of an idle cluster made 3,733 writes, 4,401 listings and 60,788 reads. Nearly all reads are the scrub's, of the open run.
+- `bench peak --scale 0.03 --with-continuous-backup` had a `max_loss_seconds` of 1.10 before and 1.13 after, in one run each on a busy machine, with a directory. The full rate was not measured.
 - The package grew from 4,598 to about 5,400 lines. The expectation that it would shrink was wrong: about 1,000 lines of inference went, but the epoch, the scrub and `backup verify` are new.
 - A running writer no longer writes a lost increment again. It takes a new base, and the times in between are lost.
 - A restore no longer tells an unreadable object from an outage. It never gives another result for that: it uses an earlier base of the chain, or fails and names both causes.

@@ -1,6 +1,7 @@
 # Nodes store the positions of a backup's log readers
 
-**Problem.** A node kept a reader's position only in memory. If the nodes restarted while the backup was down, their next checkpoints released the entries that it lacked. Found by reading.
+**Problem.** A node kept a reader's position only in memory. If the nodes restarted while the backup was down, their next checkpoints released the entries that it lacked. Found by reading,
+and then reproduced with real processes: after a restart of three nodes and 100 MiB of log, 6d71639 logged a gap. With the change the backup continued.
 
 | Option | |
 |---|---|
