@@ -50,9 +50,9 @@ type feed struct {
 	clock       int64
 	queue       feedQueue
 	mergeBuffer []feedPart
-	// limiter may be nil.
-	limiter   LargeRecordLimiter
-	hasPermit bool
+	// memory may be nil.
+	memory              FeedMemory
+	hasRoundReservation bool
 }
 
 type feedCursor struct {
@@ -78,7 +78,7 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 		return err
 	}
 	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, clock: clock, queue: newFeedQueue()}
-	f.limiter, _ = ctx.Value(limiterKey{}).(LargeRecordLimiter)
+	f.memory, _ = ctx.Value(feedMemoryKey{}).(FeedMemory)
 	if request.GetStopAtPresent() {
 		f.endTimestamp = clock
 	}
@@ -96,26 +96,17 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	sender := feedSender{feed: f, send: send, lineage: lineage, originalID: s.computeOriginalID(lineage), position: f.position}
 	var producer errgroup.Group
 	producer.Go(func() error {
 		defer close(f.queue.batches)
 		return f.produceBatches(ctx)
 	})
-	var decoder history.Decoder
-	originalID := s.computeOriginalID(lineage)
 	for encoded := range f.queue.batches {
-		decoder.Reset()
-		batch, err := encoded.decode(&decoder, lineage, originalID)
-		if err == nil {
-			err = send(batch)
-		}
-		if err != nil {
+		if err := sender.sendReservedBatch(ctx, encoded); err != nil {
 			cancel()
 			_ = producer.Wait()
 			return err
-		}
-		if getTotalBytes(encoded.parts) > feedRoundBytes {
-			decoder = history.Decoder{} // It would refer to the transaction after the permit is released.
 		}
 		f.queue.releaseBatch(encoded)
 	}
@@ -137,7 +128,7 @@ func (f *feed) produceBatches(ctx context.Context) error {
 		}
 		slowest := f.findSlowestCursor()
 		// Without a higher clock on any shard, there is nothing to wait for.
-		if slowest.through > previous || slowest.hasBacklog || slowest.through >= min(f.clock, f.endTimestamp) {
+		if !isAdmitted || slowest.through > previous || slowest.hasBacklog || slowest.through >= min(f.clock, f.endTimestamp) {
 			stalledTime = 0
 		} else if stalledTime += f.service.runtime.MonotonicTime() - startTime + feedPollInterval; stalledTime > retryTimeout {
 			return newError(meridianv1.Code_CODE_UNAVAILABLE, "the shard of slot %d has waited for %v for the decision of a transaction after timestamp %d",
@@ -147,11 +138,11 @@ func (f *feed) produceBatches(ctx context.Context) error {
 			return err
 		}
 		if slowest.through > previous {
-			if err := f.releasePermit(ctx); err != nil {
+			if err := f.releaseRound(ctx); err != nil {
 				return err
 			}
 		}
-		if !slowest.hasBacklog || !isAdmitted {
+		if !slowest.hasBacklog && isAdmitted {
 			if err := f.service.sleep(ctx, feedPollInterval); err != nil {
 				return err
 			}

@@ -276,32 +276,3 @@ func TestRequestForSaturatedKeyLeavesTheLaneOfItsConnection(t *testing.T) {
 		t.Errorf("keys %v started, expected %d among them", keys, otherKey)
 	}
 }
-
-func TestFeedsAreSharedAmongCredentials(t *testing.T) {
-	var table FeedTable
-	counts := map[uint64]int{}
-	addFeed := func(credentialID uint64, now time.Duration) *Feed {
-		feed := &Feed{CredentialID: credentialID, Cancel: func() { counts[credentialID]-- }}
-		if !table.AddFeed(feed, now) {
-			return nil
-		}
-		counts[credentialID]++
-		return feed
-	}
-	first := addFeed(1, 0)
-	for credentialID := uint64(1); credentialID <= 3; credentialID++ {
-		for range 2 * MaxFeedCount {
-			addFeed(credentialID, 0)
-		}
-	}
-	if counts[1] != 11 || counts[2] != 11 || counts[3] != 10 {
-		t.Fatalf("feed counts %v, expected 11, 11 and 10", counts)
-	}
-	first.BeginSend(0)
-	if addFeed(1, feedStallTimeout-1) != nil || addFeed(1, feedStallTimeout) == nil || addFeed(1, feedStallTimeout) != nil {
-		t.Error("expected one new feed to replace the stalled one, at feedStallTimeout")
-	}
-	if table.RemoveFeed(table.feeds[0]); addFeed(1, 0) == nil {
-		t.Error("a feed was refused after another had ended")
-	}
-}

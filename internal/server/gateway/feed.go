@@ -2,16 +2,20 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/reservation"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
-	"github.com/dovetailforge/meridian/internal/server/admission"
-	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
+// maxFeedReservationDivisor caps one reservation at a third of Options.FeedMemoryBytes. So a credential can always hold two, and
+// another credential a third.
+const maxFeedReservationDivisor = 3
+
 var errFeedReplaced = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED,
-	"the node serves %d feeds, and large records to %d of each credential, and gave this one to another caller: it was not read, or its credential had the most",
-	admission.MaxFeedCount, admission.MaxFeedPermitCount)}
+	"the node gave this feed or its memory to another caller: it was not read for %v, or its credential had the most of the node's %d feeds",
+	feedStallTimeout, MaxFeedCount)}
 
 // feedSender sends batch, and calls reportProgress after each part of it.
 type feedSender = func(batch *meridianv1.FeedBatch, reportProgress func()) error
@@ -21,19 +25,25 @@ type feedSender = func(batch *meridianv1.FeedBatch, reportProgress func()) error
 func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest, send feedSender, interruptSend func()) *meridianv1.Error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	feed := &admission.Feed{CredentialID: auth.GetCredential(ctx).GetId(), Cancel: func() { cancel(errFeedReplaced) }}
-	if !g.feeds.AddFeed(feed, g.options.Runtime.MonotonicTime()) {
-		return newFailure(meridianv1.Code_CODE_OVERLOADED, "the node already serves %d feeds, and the credential has its share", admission.MaxFeedCount)
+	evict := func() { cancel(errFeedReplaced) }
+	slot := &reservation.Reservation{Owner: getOwner(ctx), OnEviction: evict}
+	if !g.classes.feeds.TryReserve(slot, 1) {
+		return newFailure(meridianv1.Code_CODE_OVERLOADED, "the node already serves %d feeds, and the credential has its share", MaxFeedCount)
 	}
-	defer g.feeds.RemoveFeed(feed)
+	defer g.classes.feeds.Release(slot)
 	result := make(chan error, 1)
 	go func() {
-		limiter := feedLimiter{g, feed}
-		defer limiter.ReleasePermit()
-		beginSend := func() { feed.BeginSend(g.options.Runtime.MonotonicTime()) }
-		result <- g.options.Queries.Feed(query.WithLargeRecordLimiter(ctx, limiter), request, func(batch *meridianv1.FeedBatch) error {
+		memory := g.newFeedMemory(slot.Owner, evict)
+		defer memory.Release()
+		beginSend := func() {
+			now := g.options.Runtime.MonotonicTime()
+			slot.BeginWait(now)
+			memory.held.BeginWait(now)
+		}
+		result <- g.options.Queries.Feed(query.WithFeedMemory(ctx, memory), request, func(batch *meridianv1.FeedBatch) error {
 			beginSend()
-			defer feed.EndSend()
+			defer slot.EndWait()
+			defer memory.held.EndWait()
 			return send(batch, beginSend)
 		})
 	}()
@@ -52,14 +62,31 @@ func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest
 	return describeInterruption(err)
 }
 
-// feedLimiter implements query.LargeRecordLimiter.
-type feedLimiter struct {
-	gateway *Gateway
-	feed    *admission.Feed
+// feedMemory implements query.FeedMemory.
+type feedMemory struct {
+	class    *reservation.Class
+	held     reservation.Reservation
+	maxBytes int
+	granted  chan struct{}
 }
 
-func (l feedLimiter) TryAcquirePermit() bool {
-	return l.gateway.feeds.TryAcquirePermit(l.feed, l.gateway.options.Runtime.MonotonicTime())
+func (g *Gateway) newFeedMemory(owner reservation.Owner, evict func()) *feedMemory {
+	m := &feedMemory{class: g.classes.feedMemory, maxBytes: g.options.FeedMemoryBytes / maxFeedReservationDivisor, granted: make(chan struct{}, 1)}
+	m.held = reservation.Reservation{Owner: owner, OnGrant: func() { notifyChannel(m.granted) }, OnEviction: evict}
+	return m
 }
 
-func (l feedLimiter) ReleasePermit() { l.gateway.feeds.ReleasePermit(l.feed) }
+func (m *feedMemory) Reserve(sizeBytes int, timeout time.Duration) bool {
+	sizeBytes = min(sizeBytes, m.maxBytes)
+	if m.class.Reserve(&m.held, sizeBytes) {
+		return true
+	}
+	select {
+	case <-m.granted:
+		return m.class.Reserve(&m.held, sizeBytes)
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func (m *feedMemory) Release() { m.class.Release(&m.held) }

@@ -63,6 +63,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// Budgets bounds the memory of requests and responses. The zero value means admission.DefaultBudgets.
 	Budgets admission.Budgets
+	// FeedMemoryBytes bounds the large transactions that feeds hold. The default is 1 GiB.
+	FeedMemoryBytes int
 	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
 	ProcessorCount int
 	// GetBatchLimit returns the batches a second at which the node is busy. The default is ComputeBatchLimit(1).
@@ -95,22 +97,21 @@ type Gateway struct {
 	loops   []*eventLoop
 	queries queryPool
 
-	admission     *admission.Controller
-	releaser      releaser
-	feeds         admission.FeedTable
-	quotas        *quota.Table
-	sessionCalls  sessionCallTable
-	largeMoves    largeMoveQueue
-	unsent        unsentTable
-	pausedStreams pausedStreamTable
-	stop          stopSequence
-	counters      counters
+	admission  *admission.Controller
+	releaser   releaser
+	classes    reservationClasses
+	quotas     *quota.Table
+	largeMoves largeMoveQueue
+	unsent     unsentTable
+	stop       stopSequence
+	counters   counters
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.TokenTimeout = cmp.Or(options.TokenTimeout, handshakeTimeout)
+	options.FeedMemoryBytes = cmp.Or(options.FeedMemoryBytes, defaultFeedMemoryBytes)
 	options.TLS = configureProtocols(options.TLS)
 	if options.GetBatchLimit == nil {
 		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
@@ -123,6 +124,7 @@ func New(options Options) *Gateway {
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
 		Budgets: options.Budgets, Seed: rand.Uint64(),
 	})
+	g.classes = newReservationClasses(&options)
 	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]time.Duration{}, streams: map[*exchange]struct{}{}}
 	g.quotas = quota.NewTable(options.Runtime, options.Cluster)
 	context.AfterFunc(g.lifetime, g.quotas.Close)

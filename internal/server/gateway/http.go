@@ -141,7 +141,11 @@ func serveJSONStream[Request, Batch proto.Message](
 		controller := http.NewResponseController(writer)
 		failure = serve(httpRequest.Context(), request, func(batch Batch, reportProgress func()) error {
 			hasOutput = true
-			return errors.Join(writeJSONLine(progressWriter{writer, recordPartBytes, reportProgress}, batch), controller.Flush())
+			output := progressWriter{writer, recordPartBytes, reportProgress}
+			if feedBatch, isFeed := any(batch).(*meridianv1.FeedBatch); isFeed {
+				return errors.Join(writeFeedLine(output, feedBatch), controller.Flush())
+			}
+			return errors.Join(writeJSONLine(output, batch), controller.Flush())
 		}, func() { _ = controller.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) })
 	}
 	if failure != nil && hasOutput {

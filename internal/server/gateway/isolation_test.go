@@ -191,7 +191,7 @@ func TestUnreadFeedsYieldToAnotherCredential(t *testing.T) {
 			}
 			greedy := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
 			transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: mustSucceed(greedy.NewTLSConfig()).RootCAs}}
-			for range admission.MaxFeedCount {
+			for range gateway.MaxFeedCount {
 				if protocol == "HTTP" {
 					request := mustSucceed(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+node.Address+"/v1/feed", strings.NewReader("{}")))
 					request.Header.Set("Authorization", "Bearer "+greedy.Token)
@@ -206,7 +206,7 @@ func TestUnreadFeedsYieldToAnotherCredential(t *testing.T) {
 			if err := openFeed(issueCredentials(cluster, meridianv1.Role_ROLE_READER)); err != nil {
 				t.Fatalf("feed of another credential: %v", err)
 			}
-			waitUntil(t, "the replaced feed has ended", func() bool { return feeds.activeCount.Load() == admission.MaxFeedCount })
+			waitUntil(t, "the replaced feed has ended", func() bool { return feeds.activeCount.Load() == gateway.MaxFeedCount })
 		})
 	}
 }

@@ -124,7 +124,7 @@ func TestUnreadStreamsAreEndedBesideADownloadOnTheirConnection(t *testing.T) {
 		waitForHeldBytes(t, node, (count+1)*len(shards.response))
 	}
 	// The windows of all feeds exceed the send buffer, so the node's writes block.
-	for range admission.MaxFeedCount {
+	for range gateway.MaxFeedCount {
 		feed := mustSucceed(ledger.Feed(ctx, &meridianv1.FeedRequest{}))
 		go func() { _, _ = receiveFeed(feed, nil) }()
 	}
@@ -171,7 +171,7 @@ func TestSlowFeedAfterALargeResponseIsNotReplaced(t *testing.T) {
 	cluster, _ := startCluster(t, gateway.Options{Cluster: newLargeShards(50 << 10), Queries: &historyFeed{}, Runtime: clock})
 	reader := newThrottledClient(t, issueCredentials(cluster, meridianv1.Role_ROLE_READER), math.MaxInt64)
 	ledger := meridianv1.NewLedgerClient(dialGRPC(t, reader.credentials, reader.credentials.Token))
-	for range admission.MaxFeedCount - 1 {
+	for range gateway.MaxFeedCount - 1 {
 		mustSucceed(mustSucceed(ledger.Feed(t.Context(), &meridianv1.FeedRequest{})).Recv())
 	}
 	sendJSON := reader.newJSONSender(false)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/reservation"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
@@ -22,6 +23,8 @@ type Stats struct {
 	// RequestBatchCount counts the batches that streams sent, and ResponseBatchCount the writes to them.
 	RequestBatchCount, ResponseBatchCount int64
 	Admission                             admission.Stats
+	// FeedMemory is in bytes.
+	FeedMemory reservation.Stats
 	// LatencyCounts counts admitted requests by the time from the arrival of their batch to its last
 	// answer. Element i is for latencies below GetLatencyBound(i), and the last also for all above.
 	LatencyCounts [LatencyBucketCount]int64
@@ -45,7 +48,7 @@ func (g *Gateway) Stats() Stats {
 		ConnectionCount: g.counters.connectionCount.Load(), RequestCount: g.counters.requestCount.Load(),
 		OverloadedCount:   g.counters.overloadedCount.Load(),
 		RequestBatchCount: g.counters.requestBatchCount.Load(), ResponseBatchCount: g.counters.responseBatchCount.Load(),
-		Admission: g.admission.GetStats(),
+		Admission: g.admission.GetStats(), FeedMemory: g.classes.feedMemory.GetStats(),
 	}
 	for index := range stats.LatencyCounts {
 		stats.LatencyCounts[index] = g.counters.latencyCounts[index].Load()

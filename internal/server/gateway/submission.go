@@ -239,7 +239,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	}
 	call.Caller, compiled.CredentialID = routing.MakeCaller(credential.Id), credential.Id
 	if call.Class == routing.ClassSession {
-		if call.Sink = s.gateway.sessionCalls.admitCall(sessionCallKey{credential.Id, compiled.Actor, compiled.Type}, call.Sink); call.Sink == nil {
+		if call.Sink = s.gateway.admitSessionCall(call.Sink, compiled); call.Sink == nil {
 			s.overloadedCount++
 			return tooManySessionCalls
 		}

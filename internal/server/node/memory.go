@@ -11,6 +11,8 @@ const (
 // checkpoints and garbage.
 type memoryBudget struct {
 	residentBytes, storeCacheBytes, historyCacheBytes int64
+	// feedBytes bounds the large transactions that feeds hold.
+	feedBytes int
 	// heapGoalBytes is the size of the heap at which a collection ends. It leaves room for fragmentation, stacks and
 	// the runtime's metadata, and for the store's cache, which is outside the Go heap in a build with cgo.
 	heapGoalBytes int64
@@ -20,6 +22,6 @@ type memoryBudget struct {
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
 		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes / 64,
-		heapGoalBytes: limitBytes * 7 / 8, limitBytes: limitBytes,
+		heapGoalBytes: limitBytes * 7 / 8, limitBytes: limitBytes, feedBytes: int(limitBytes / 4),
 	}
 }

@@ -116,6 +116,8 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("requests_limit_bytes", "Cost in flight beyond which requests are queued.", float64(stats.Admission.LimitBytes))
 	writer.addGauge("requests_base_latency_seconds", "Measured latency of an action that meets no queue.", stats.Admission.BaseLatency.Seconds())
 	writer.addGauge("responses_held_bytes", "Size of the responses that are expected, or that clients have not read.", float64(stats.Admission.UsedBytes[admission.PoolResponses]))
+	writer.addGauge("feeds_held_bytes", "Memory that feeds have reserved for large transactions.", float64(stats.FeedMemory.HeldAmount))
+	writer.addGauge("feeds_waiting", "Feeds that wait for memory.", float64(stats.FeedMemory.WaitingCount))
 	// The gateway keeps no sum, so each request counts as the upper bound of its bucket.
 	buckets, totalCount, totalSeconds := map[float64]uint64{}, uint64(0), 0.0
 	for index, count := range stats.LatencyCounts {

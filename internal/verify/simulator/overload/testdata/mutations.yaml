@@ -246,14 +246,24 @@
   mutated: "firstOrderKey"
 - name: feed-share
   test: TestUnreadFeedsYieldToAnotherCredential
-  file: internal/server/admission/feeds.go
-  original: "counts[credentialID]+2"
-  mutated: "MaxFeedCount+1"
+  file: internal/base/reservation/eviction.go
+  original: "case c.options.IsPreemptible &&"
+  mutated: "case false &&"
 - name: stalled-feed
-  test: TestFeedsAreSharedAmongCredentials
-  file: internal/server/admission/feeds.go
-  original: "stallTime != 0 &&"
+  test: TestPreemptibleClassIsSharedEqually
+  file: internal/base/reservation/eviction.go
+  original: "waitTime != 0 &&"
   mutated: "false &&"
+- name: large-reservation
+  test: TestSmallReservationsDoNotStarveALargeOne
+  file: internal/base/reservation/class.go
+  original: "GetCredentialAmount(first.Owner) == 0"
+  mutated: "GetCredentialAmount(first.Owner) < 0"
+- name: feed-memory
+  test: TestFeedsHoldFewCopiesOfALargeRecord
+  file: internal/cluster/query/feed_limiter.go
+  original: "return f.memory == nil ||"
+  mutated: "return true ||"
 - name: retry-budget
   test: TestThreeTimesTheCapacity
   file: internal/base/retry/budget.go
