@@ -111,6 +111,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Nodes store the positions of a backup's log readers](stored-log-readers.md)
 - [Three assumptions about S3](s3-assumptions.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [One cluster version for all formats](cluster-version.md)
+- [A stopping node hands over, and a started one waits to be ready](handover.md)
 - [Nodes at new addresses, and containers](moving-nodes.md)
 - [The console: outages, complete lists and supply over time](console.md)
 - [Faults at the edges of operation](operating-faults.md)

@@ -1,6 +1,6 @@
 # Rolling upgrades
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> This entry describes `8eb307d`, which was never released. Its design is on main, with the changes in [the cluster version](cluster-version.md).
 
 ## Problem
 
