@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// retentionTime bounds the age of a replica's notifications, and DefaultRetentionBytes their size.
-	retentionTime         = time.Minute
+	// retentionTime bounds the age of a replica's notifications.
+	retentionTime = time.Minute
+	// DefaultRetentionBytes bounds their size.
 	DefaultRetentionBytes = 4 << 20
 )
 
