@@ -102,6 +102,7 @@ linters:
             - github.com/zeebo/xxh3$
             - github.com/dovetailforge/meridian/api/
             - github.com/dovetailforge/meridian/internal/base/codec$
+            - github.com/dovetailforge/meridian/internal/base/digest$
             - github.com/dovetailforge/meridian/internal/base/memory/
             - github.com/dovetailforge/meridian/internal/base/platform$
             - github.com/dovetailforge/meridian/internal/ledger/
