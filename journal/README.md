@@ -18,7 +18,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Stored enums, unknown values and the first release's data](stored-formats.md)
 - [Identifiers and feed positions after a restore](restore-lineage.md)
 - [Derived request IDs: closures, tickets and imports](request-ids.md)
-- [Which settlement names an order](settled-orders.md)
+- [Fills in the maker's history](settled-orders.md)
 - [A resolution names the origin of its action](resolution-origin.md)
 - [Tolerated failures with cut links](tolerance-with-cut-links.md)
 - [A mint quota for the whole cluster](cluster-mint-quota.md)

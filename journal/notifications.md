@@ -64,8 +64,8 @@ the router's and the sockets' share. Polls are a fixed cost, so their share shou
 | `quorum-loss` | 24,825 | 47 | 166 |
 
 The checker derives the required notifications from the history. It found no fault in 2,032 seeds of the simulator. Twenty of them, on an intermediate commit, ended before it ran,
-because the cluster did not become healthy; the first 500 seeds of that range passed on a later one. Nine planted bugs were caught within 260 seeds. A tenth, an early end of a session, needs
-a commit in a short interval: one form of it was not caught in 400 seeds, so a Go test has it.
+because the cluster did not become healthy; the first 500 seeds of that range passed on a later one. Ten planted bugs were caught within 260 seeds. A weaker form of one, an early end of a session
+that only a joining subscriber is told of, was not caught in 400 seeds, and has a Go test.
 
 ## The poll interval and the linger
 
