@@ -3,6 +3,7 @@ package routing
 import (
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/reservation"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -14,16 +15,13 @@ const (
 	maxPendingBytesPerClass = 32 << 20
 )
 
-// maxPendingCounts holds the Limit.Base of the calls that one node has pending on one shard.
-var maxPendingCounts = [ClassCount]int{ClassSession: sessionSlotCount, ClassInteractive: 40960, ClassCheckout: 8192, ClassBulk: 4096}
-
-// reservedPendingCounts holds the Limit.Reserve of each class. With maxPendingCounts, they sum to the range of a token's index.
-var reservedPendingCounts = [ClassCount]int{ClassInteractive: 2048, ClassCheckout: 1024, ClassBulk: 1024}
-
-// The resources of a class in pendingTable.credentialUsage.
-const (
-	pendingCallsResource = iota
-	pendingBytesResource
+var (
+	// pendingCallLimits bounds the calls that one node has pending on one shard. They sum to the range of a token's index.
+	pendingCallLimits = [ClassCount]reservation.Limit{
+		ClassSession: SessionSlotLimit, ClassInteractive: {Base: 40960, Reserve: 2048},
+		ClassCheckout: {Base: 8192, Reserve: 1024, CallerReserve: 512}, ClassBulk: {Base: 4096, Reserve: 1024},
+	}
+	pendingBytesLimit = reservation.MakeLimit(maxPendingBytesPerClass)
 )
 
 // pendingCall is a call that has not been answered.
@@ -37,25 +35,20 @@ type pendingCall struct {
 
 // pendingTable holds one shard's pending calls in reused elements. It is not safe for concurrent use.
 type pendingTable struct {
-	shard        command.ShardID
-	calls        []pendingCall
-	freeIndexes  []uint16
-	sequence     uint32
-	usage        [ClassCount]struct{ callCount, byteCount int }
-	sessionSlots SessionSlots
-	// credentialUsage divides usage by credential.
-	credentialUsage [ClassCount]CredentialUsage
+	shard       command.ShardID
+	calls       []pendingCall
+	freeIndexes []uint16
+	sequence    uint32
+	usage       [ClassCount]struct{ calls, bytes reservation.Usage }
 }
 
 func (t *pendingTable) getCount() int { return len(t.calls) - len(t.freeIndexes) }
 
 // add stores call and returns its token, or 0 if its class has no room.
 func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
-	usage, credentials := &t.usage[call.Class], &t.credentialUsage[call.Class]
-	countLimit := Limit{Base: maxPendingCounts[call.Class], Reserve: reservedPendingCounts[call.Class]}
-	if !credentials.HasCapacity(call.Caller, pendingCallsResource, usage.callCount, countLimit) ||
-		!credentials.HasCapacity(call.Caller, pendingBytesResource, usage.byteCount, MakeLimit(maxPendingBytesPerClass)) ||
-		call.Class == ClassSession && !t.sessionSlots.AdmitCall(call) {
+	call.IdentifyLocation()
+	if usage := &t.usage[call.Class]; !usage.calls.HasCapacity(call.Caller.GetOwner(), 1, &pendingCallLimits[call.Class]) ||
+		!usage.bytes.HasCapacity(call.Caller.GetCredentialOwner(), 1, &pendingBytesLimit) {
 		return 0
 	}
 	t.addUsage(call, 1)
@@ -72,11 +65,9 @@ func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
 }
 
 func (t *pendingTable) addUsage(call *Call, callCount int) {
-	usage, credentials := &t.usage[call.Class], &t.credentialUsage[call.Class]
-	usage.callCount += callCount
-	usage.byteCount += callCount * len(call.Payload)
-	credentials.AddAmount(call.Caller, pendingCallsResource, callCount)
-	credentials.AddAmount(call.Caller, pendingBytesResource, callCount*len(call.Payload))
+	usage := &t.usage[call.Class]
+	usage.calls.AddAmount(call.Caller.GetOwner(), callCount)
+	usage.bytes.AddAmount(call.Caller.GetCredentialOwner(), callCount*len(call.Payload))
 }
 
 // prefetch starts to load the call with token into the CPU cache.
@@ -95,9 +86,6 @@ func (t *pendingTable) find(token uint64) *pendingCall {
 }
 
 func (t *pendingTable) remove(call *pendingCall) {
-	if call.Class == ClassSession {
-		t.sessionSlots.ReleaseCall(&call.Call)
-	}
 	t.addUsage(&call.Call, -1)
 	t.freeIndexes = append(t.freeIndexes, uint16(call.token))
 	*call = pendingCall{}

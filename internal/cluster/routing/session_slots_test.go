@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/reservation"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -21,7 +22,7 @@ func TestOneCredentialLeavesSessionSlotsInTheRouterAndOnARemoteLeader(t *testing
 			Payload: (&command.Command{Type: command.TypeRenewSession, Actor: location}).Append(nil), Sink: c, Token: uint64(len(c.replies) - 1),
 		}})
 	}
-	var leaderSlots routing.SessionSlots
+	var leaderSlots reservation.Usage
 	// The second round shows that the answers free the slots.
 	for range 2 {
 		for location := range uint64(floodCount) {
@@ -33,12 +34,14 @@ func TestOneCredentialLeavesSessionSlotsInTheRouterAndOnARemoteLeader(t *testing
 			t.Fatalf("the leader received %d calls, expected %d of credential 1 and one of credential 2", len(leader.stalled), expectedCount)
 		}
 		for index := range leader.stalled {
-			if call := &leader.stalled[index]; !leaderSlots.AdmitCall(call) || call.Commodity != 0 {
+			call := &leader.stalled[index]
+			if call.IdentifyLocation(); !leaderSlots.HasCapacity(call.Caller.GetOwner(), 1, &routing.SessionSlotLimit) || call.Commodity != 0 {
 				t.Fatalf("call %d has caller %v and commodity %d, expected a slot and commodity 0", index, call.Caller, call.Commodity)
 			}
+			leaderSlots.AddAmount(call.Caller.GetOwner(), 1)
 		}
 		for _, call := range leader.stalled {
-			leaderSlots.ReleaseCall(&call)
+			leaderSlots.AddAmount(call.Caller.GetOwner(), -1)
 			call.Sink.DeliverReply(call.Token, routing.StatusAnswered, nil)
 		}
 		leader.stalled = nil

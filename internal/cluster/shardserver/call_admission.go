@@ -4,54 +4,84 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/reservation"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
-// credentialUsage divides proposer.outstanding, proposer.queuedBytes and proposer.bookOutstanding by credential. The proposer's
-// mutex protects it, and the callers of the methods in this file hold that.
-type credentialUsage struct {
-	slots, queuedBytes [routing.ClassCount]routing.CredentialUsage
-	bookCalls          routing.CredentialUsage
+var (
+	queuedBytesLimit, bookCallLimit = reservation.MakeLimit(maxQueuedCallBytes), reservation.MakeLimit(maxBookCallCount)
+	slotLimits                      = makeSlotLimits()
+)
+
+func makeSlotLimits() (limits [routing.ClassCount][slotPoolCount]reservation.Limit) {
+	for class := range limits {
+		for pool := range limits[class] {
+			limits[class][pool] = reservation.MakeLimit(classLimits[class].outstandingCount)
+		}
+	}
+	limits[routing.ClassSession][writeSlots] = routing.SessionSlotLimit
+	checkoutLimit := &limits[routing.ClassCheckout][writeSlots]
+	checkoutLimit.CallerReserve = checkoutLimit.Reserve / 2
+	return limits
 }
 
-// hasCapacity reports whether the slot pool, the queue and the book of call admit its credential.
-func (p *proposer) hasCapacity(call *routing.Call) bool {
-	usage, class := &p.credentialUsage, call.Class
-	slotLimit := routing.MakeLimit(classLimits[class].outstandingCount)
-	if !usesSessionSlots(call) && !usage.slots[class].HasCapacity(call.Caller, uint32(call.SlotPool), p.outstanding[class][call.SlotPool], slotLimit) {
+// callUsage holds a leader's classes in the node's tree of reservations. The proposer's mutex protects it, and the callers of
+// the methods in this file hold that.
+type callUsage struct {
+	slots       [routing.ClassCount][slotPoolCount]reservation.Usage
+	queuedBytes [routing.ClassCount]reservation.Usage
+	// books has the books with unanswered calls, by commodity. spareBooks holds empty elements.
+	books      hashtable.Table[hashtable.ID, *reservation.Usage]
+	spareBooks []*reservation.Usage
+}
+
+// hasCapacity reports whether the slot pool, the queue and the book of call admit it.
+func (u *callUsage) hasCapacity(call *routing.Call) bool {
+	class, credential := call.Class, call.Caller.GetCredentialOwner()
+	if !u.slots[class][call.SlotPool].HasCapacity(call.Caller.GetOwner(), 1, &slotLimits[class][call.SlotPool]) ||
+		!u.queuedBytes[class].HasCapacity(credential, 1, &queuedBytesLimit) {
 		return false
 	}
-	return usage.queuedBytes[class].HasCapacity(call.Caller, 0, p.queuedBytes[class], routing.MakeLimit(maxQueuedCallBytes)) && (call.Commodity == 0 ||
-		usage.bookCalls.HasCapacity(call.Caller, call.Commodity, int(p.bookOutstanding.Get(hashtable.ID(call.Commodity))), routing.MakeLimit(maxBookCallCount)))
+	if call.Commodity == 0 {
+		return true
+	}
+	book := u.books.Get(hashtable.ID(call.Commodity))
+	return book == nil || book.HasCapacity(credential, 1, &bookCallLimit)
+}
+
+func (u *callUsage) addOutstandingCalls(call *routing.Call, change int) {
+	u.slots[call.Class][call.SlotPool].AddAmount(call.Caller.GetOwner(), change)
+	if call.Commodity == 0 {
+		return
+	}
+	commodity := hashtable.ID(call.Commodity)
+	book := u.books.Get(commodity)
+	if book == nil {
+		if last := len(u.spareBooks) - 1; last >= 0 {
+			book, u.spareBooks = u.spareBooks[last], u.spareBooks[:last]
+		} else {
+			book = &reservation.Usage{}
+		}
+		u.books.Set(commodity, book)
+	}
+	if book.AddAmount(call.Caller.GetCredentialOwner(), change); book.GetTotalAmount() == 0 {
+		u.books.Delete(commodity)
+		u.spareBooks = append(u.spareBooks, book)
+	}
+}
+
+func (u *callUsage) addQueuedBytes(call *routing.Call, change int) {
+	u.queuedBytes[call.Class].AddAmount(call.Caller.GetCredentialOwner(), change)
 }
 
 // admitToBacklog is entrySizer.admitCall, except that a standing queue admits a credential up to an equal part of its limit.
 func (p *proposer) admitToBacklog(call *routing.Call, now time.Duration) bool {
-	usage := &p.credentialUsage.queuedBytes[call.Class]
-	return p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) ||
-		usage.GetAmount(call.Caller, 0)*usage.GetHolderCount() <= p.sizer.getMaxBacklogBytes(call.Class)
-}
-
-func (p *proposer) addOutstandingCalls(call *routing.Call, change int) {
-	p.outstanding[call.Class][call.SlotPool] += change
-	p.credentialUsage.slots[call.Class].AddAmount(call.Caller, uint32(call.SlotPool), change)
-	if call.Commodity == 0 {
-		return
-	}
-	p.credentialUsage.bookCalls.AddAmount(call.Caller, call.Commodity, change)
-	if count := p.bookOutstanding.Get(hashtable.ID(call.Commodity)) + int32(change); count != 0 {
-		p.bookOutstanding.Set(hashtable.ID(call.Commodity), count)
-	} else {
-		p.bookOutstanding.Delete(hashtable.ID(call.Commodity))
-	}
+	usage := &p.usage.queuedBytes[call.Class]
+	return p.sizer.admitCall(call.Class, usage.GetTotalAmount(), now) ||
+		usage.GetCredentialAmount(call.Caller.GetCredentialOwner())*usage.GetCredentialCount() <= p.sizer.getMaxBacklogBytes(call.Class)
 }
 
 func (p *proposer) queueCall(call routing.Call) {
 	p.queued[call.Class] = append(p.queued[call.Class], call)
-	p.addQueuedBytes(&call, len(call.Payload))
-}
-
-func (p *proposer) addQueuedBytes(call *routing.Call, change int) {
-	p.queuedBytes[call.Class] += change
-	p.credentialUsage.queuedBytes[call.Class].AddAmount(call.Caller, 0, change)
+	p.usage.addQueuedBytes(&call, len(call.Payload))
 }

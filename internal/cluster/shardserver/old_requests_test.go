@@ -78,7 +78,7 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 	if busyCount := limiter.archiveLookups.runningCount + limiter.archiveWorkerCount; busyCount != 0 {
 		t.Errorf("the lookups still have %d queues and workers, expected none", busyCount)
 	}
-	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.outstanding[routing.ClassInteractive][lookupSlots]; sourceCount != 0 || slotCount != 0 {
+	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.usage.slots[routing.ClassInteractive][lookupSlots].GetTotalAmount(); sourceCount != 0 || slotCount != 0 {
 		t.Errorf("%d sources and %d slots are in use, expected none", sourceCount, slotCount)
 	}
 }
@@ -102,7 +102,7 @@ func TestActionWithALookupDoesNotWaitForQueries(t *testing.T) {
 		"workers": func(s *Server) { s.options.QueryLimiter = newSaturatedLimiter() },
 		"slots": func(s *Server) {
 			for class := range routing.ClassCount {
-				s.proposer.outstanding[class][querySlots] = classLimits[class].outstandingCount
+				s.proposer.usage.slots[class][querySlots].AddAmount(routing.Caller{}.GetOwner(), classLimits[class].outstandingCount)
 			}
 		},
 	} {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
-	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -15,8 +15,8 @@ import (
 
 // classLimit bounds one admission class on one shard.
 type classLimit struct {
-	// outstandingCount is the routing.Limit.Base of the admitted and unanswered calls of each slot pool. It does not apply to
-	// the calls in routing.SessionSlots, which admits as many of one credential.
+	// outstandingCount is the reservation.Limit.Base of the admitted and unanswered calls of each slot pool. It does not apply to
+	// the calls under routing.SessionSlotLimit, which admits as many of one credential.
 	outstandingCount int
 	// entryCount and entryBytes bound the class's share of a log entry, which entrySizer chooses.
 	entryCount, entryBytes int
@@ -53,19 +53,14 @@ func selectSlotPool(commandType command.Type, sink routing.Sink) uint8 {
 	}
 }
 
-// usesSessionSlots reports whether call, whose SlotPool is set, opens, renews or closes a session.
-func usesSessionSlots(call *routing.Call) bool {
-	return call.Class == routing.ClassSession && call.SlotPool == writeSlots
-}
-
 const (
-	// maxBookCallCount is the routing.Limit.Base of the outstanding calls of one book, which all gateways together could otherwise exceed.
+	// maxBookCallCount is the reservation.Limit.Base of the outstanding calls of one book, which all gateways together could otherwise exceed.
 	maxBookCallCount = 4096
 	// maxQueuedPacketBytes bounds the packets that wait for an entry. The sender retransmits the excess.
 	maxQueuedPacketBytes = 32 << 20
 	// entryPacketBytes is the packets' share of a log entry.
 	entryPacketBytes = 1 << 20
-	// maxQueuedCallBytes is the routing.Limit.Base of the commands of one class that wait for an entry.
+	// maxQueuedCallBytes is the reservation.Limit.Base of the commands of one class that wait for an entry.
 	maxQueuedCallBytes = 32 << 20
 	// maxEntriesInFlight lets a call join the log while earlier entries replicate. Once those hold
 	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
@@ -93,7 +88,6 @@ type proposer struct {
 	packetBytes int
 	early       earlyPackets
 	queued      [routing.ClassCount][]routing.Call
-	queuedBytes [routing.ClassCount]int
 	// proposed and proposedReads hold the calls and the reads of entries, which are in flight, in log order.
 	proposed, proposedReads []routing.Call
 	entries                 []proposedEntry
@@ -108,11 +102,10 @@ type proposer struct {
 	// reads wait for the next entry or confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
 	isConfirming      bool
-	outstanding       [routing.ClassCount][slotPoolCount]int
-	sessionSlots      routing.SessionSlots
-	bookOutstanding   hashtable.Table[hashtable.ID, int32]
-	credentialUsage   credentialUsage
-	bulkThrottle      bulkThrottle
+	usage             callUsage
+	// moves has a mutex of its own.
+	moves        *movequeue.Queue
+	bulkThrottle bulkThrottle
 }
 
 type proposedEntry struct {
@@ -121,7 +114,7 @@ type proposedEntry struct {
 }
 
 func newProposer(server *Server) *proposer {
-	p := &proposer{server: server}
+	p := &proposer{server: server, moves: movequeue.NewQueue(server.options.Runtime.MonotonicTime)}
 	p.submitTask = p.submitBatches
 	return p
 }
@@ -131,7 +124,7 @@ func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.replaceOldReques
 
 func (s *Server) submitCalls(calls []routing.Call) {
 	p := s.proposer
-	var refused []routing.Call
+	var refused, reservations []routing.Call
 	now := s.options.Runtime.MonotonicTime()
 	p.mutex.Lock()
 	status := routing.StatusOverloaded
@@ -139,7 +132,9 @@ func (s *Server) submitCalls(calls []routing.Call) {
 		refused, status = calls, routing.StatusNotLeader
 	} else {
 		for _, call := range calls {
-			if !p.admitCall(call, now) {
+			if movequeue.IsRequest(call.Payload) {
+				reservations = append(reservations, call)
+			} else if !p.admitCall(call, now) {
 				refused = append(refused, call)
 			}
 		}
@@ -149,18 +144,19 @@ func (s *Server) submitCalls(calls []routing.Call) {
 	for _, call := range refused {
 		call.Sink.DeliverReply(call.Token, status, nil)
 	}
+	for _, call := range reservations {
+		p.moves.HandleCall(call)
+	}
 }
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header := command.PeekHeader(call.Payload)
 	call.SlotPool = selectSlotPool(header.Type, call.Sink)
-	if !p.hasCapacity(&call) || !header.IsUnlogged() && !p.admitToBacklog(&call, now) {
+	call.IdentifyLocation()
+	if !p.usage.hasCapacity(&call) || !header.IsUnlogged() && !p.admitToBacklog(&call, now) {
 		return false
 	}
-	if usesSessionSlots(&call) && !p.sessionSlots.AdmitCall(&call) {
-		return false
-	}
-	p.addOutstandingCalls(&call, 1)
+	p.usage.addOutstandingCalls(&call, 1)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		p.reads = append(p.reads, call)
 		return true
@@ -171,12 +167,7 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 }
 
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
-func (p *proposer) releaseCall(call *routing.Call) {
-	if usesSessionSlots(call) {
-		p.sessionSlots.ReleaseCall(call)
-	}
-	p.addOutstandingCalls(call, -1)
-}
+func (p *proposer) releaseCall(call *routing.Call) { p.usage.addOutstandingCalls(call, -1) }
 
 // answerCall replies to an admitted call from outside the apply queue.
 func (p *proposer) answerCall(call routing.Call, status routing.Status, payload []byte) {
@@ -340,7 +331,7 @@ func (p *proposer) selectCalls(class routing.Class, expired *[]routing.Call) (si
 	count, shareBytes := 0, p.sizer.getShareBytes(class)
 	for ; count < min(len(queued), limit.entryCount) && size < shareBytes; count++ {
 		size += len(queued[count].Payload)
-		p.addQueuedBytes(&queued[count], -len(queued[count].Payload))
+		p.usage.addQueuedBytes(&queued[count], -len(queued[count].Payload))
 		if queued[count].Deadline < now {
 			*expired = append(*expired, queued[count])
 		} else {
@@ -384,8 +375,7 @@ func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, propo
 		p.packets, p.packetBytes = p.early.takePackets(p.server.options.Runtime.MonotonicTime())
 	}
 	clear(p.queued[:])
-	clear(p.queuedBytes[:])
-	clear(p.credentialUsage.queuedBytes[:])
+	clear(p.usage.queuedBytes[:])
 	p.bulkThrottle = bulkThrottle{}
 	return unlogged, proposed
 }

@@ -26,7 +26,7 @@ func TestAccountHasOneBarrierAfterItsReadsHaveEnded(t *testing.T) {
 			t.Fatalf("status %d of a read of a reserved wallet, expected StatusDeadlineExceeded", read.status)
 		}
 	}
-	if barrierCount := server.proposer.outstanding[routing.ClassSession][querySlots]; barrierCount != 1 {
+	if barrierCount := server.proposer.usage.slots[routing.ClassSession][querySlots].GetTotalAmount(); barrierCount != 1 {
 		t.Errorf("%d barriers, expected 1", barrierCount)
 	}
 	if c.environment.RunFor(barrierTimeout); len(server.reads.parked) != 0 {

@@ -114,7 +114,7 @@ func TestStandingQueueOfOneCredentialAdmitsAnother(t *testing.T) {
 			p.admitCall(call, 0)
 		}
 		countAdmittedCalls(func() bool { return p.admitCall(call, maxBacklogTime) })
-		queuedBytes, expectedBytes := p.credentialUsage.queuedBytes[class].GetAmount(call.Caller, 0), p.sizer.getMaxBacklogBytes(class)/(index+1)
+		queuedBytes, expectedBytes := p.usage.queuedBytes[class].GetCredentialAmount(call.Caller.GetOwner()), p.sizer.getMaxBacklogBytes(class)/(index+1)
 		if queuedBytes < expectedBytes || queuedBytes > expectedBytes+len(call.Payload) {
 			t.Errorf("credential %d queued %d bytes, expected %d and at most one more call", index+1, queuedBytes, expectedBytes)
 		}
@@ -126,28 +126,30 @@ func TestStandingQueueOfOneCredentialAdmitsAnother(t *testing.T) {
 	for _, selected := range append(expired, p.proposed...) {
 		p.releaseCall(&selected)
 	}
-	if holderCount := p.credentialUsage.queuedBytes[class].GetHolderCount() + p.credentialUsage.slots[class].GetHolderCount(); holderCount != 0 {
+	if holderCount := p.usage.queuedBytes[class].GetCredentialCount() + p.usage.slots[class][writeSlots].GetCredentialCount(); holderCount != 0 {
 		t.Errorf("%d amounts remain after all calls were released, expected 0", holderCount)
 	}
 }
 
-func TestKnownIssueOneCallerTakesItsCredentialsCheckoutSlots(t *testing.T) {
+func TestOneLocationLeavesCheckoutSlotsToItsCredential(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
 	admitCheckout := func(credentialID, location, account uint64) bool {
 		checkout := command.Command{Type: command.TypeCheckout, Actor: account, Session: command.Session{Location: location, Incarnation: 1}}
 		return p.admitCall(routing.Call{Class: routing.ClassCheckout, Caller: routing.MakeCaller(credentialID), Payload: checkout.Append(nil)}, 0)
 	}
-	for index := range uint64(classLimits[routing.ClassCheckout].outstandingCount) {
-		admitCheckout(1, 1, 1000+index)
+	for _, step := range []struct {
+		credentialID, location uint64
+		expectedCount          int
+	}{{1, 1, 8192}, {1, 2, 512}, {1, 3, 256}, {2, 4, 640}} {
+		account := uint64(1000)
+		admittedCount := countAdmittedCalls(func() bool {
+			account++
+			return admitCheckout(step.credentialID, step.location, account)
+		})
+		if admittedCount != step.expectedCount {
+			t.Errorf("%d checkouts of location %d were admitted, expected %d", admittedCount, step.location, step.expectedCount)
+		}
 	}
-	var violation error
-	if !admitCheckout(1, 2, 7) {
-		violation = errors.New("the checkout of location 2 was refused while location 1 held every slot of their credential")
-	}
-	if !admitCheckout(2, 3, 8) {
-		t.Fatal("the checkout of credential 2 was refused, expected a slot")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestKnownIssueOneCallerTakesItsCredentialsSessionSlots(t *testing.T) {

@@ -72,10 +72,13 @@ type Command struct {
 	// EntryVersion4 has it, and Fingerprint omits it.
 	HasMoveLimit bool
 	// Slot routes the command: the slot of Actor, or of the book if there is no actor, or a query's slot.
-	Slot      Slot
-	Reason    uint32
-	Actor     uint64
-	RequestID RequestID
+	Slot   Slot
+	Reason uint32
+	// ReservedMoveBytes, unless it is 0, replaces the budget of each shard for a command with HasMoveLimit. No command before
+	// EntryVersion5 has it, and Fingerprint omits it.
+	ReservedMoveBytes uint32
+	Actor             uint64
+	RequestID         RequestID
 	// Fingerprint is a hash of the body of an action or an OpenSession: it omits Session, the legs' epochs and Operator.
 	Fingerprint uint64
 	Session     Session

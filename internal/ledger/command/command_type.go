@@ -47,6 +47,8 @@ const (
 	TypeQuery Type = 17
 	// TypeSetQuotaShare is made by a gateway. It uses Actor (the credential's ID) and Payload (a quotashare.Request).
 	TypeSetQuotaShare Type = 21
+	// TypeMoveReservation starts a call of package movequeue. No Command has it, and it is never logged.
+	TypeMoveReservation Type = 22
 )
 
 // typeTraits is a set of properties of a command type.

@@ -28,6 +28,7 @@ const (
 	hasMoveLimit
 	hasCredentialID
 	hasWithSession
+	hasReservedMoveBytes
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -54,10 +55,12 @@ func selectBit(condition bool, bit uint64) uint64 {
 
 // Header is the part of an encoded command that says how a shard's leader handles it.
 type Header struct {
-	Type     Type
-	Actor    uint64
-	LegCount int
-	UsesBook bool
+	Type  Type
+	Actor uint64
+	// SessionLocation is 0 without a session.
+	SessionLocation uint64
+	LegCount        int
+	UsesBook        bool
 }
 
 // PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
@@ -76,14 +79,6 @@ func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
 	return requestID, hasID
 }
 
-// RemoveMoveLimit returns a copy of an encoded command without HasMoveLimit.
-func RemoveMoveLimit(encoded []byte) []byte {
-	reader := codec.NewReader(encoded)
-	result := append(make([]byte, 0, len(encoded)), reader.Raw(3)...)
-	result = codec.AppendUint(result, reader.Uint()&^hasMoveLimit)
-	return append(result, reader.Rest()...)
-}
-
 func readLeg(reader *codec.Reader, actor uint64) Leg {
 	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
 }
@@ -97,7 +92,7 @@ func readHeader(reader *codec.Reader) Header {
 		reader.Raw(len(RequestID{}) + 8)
 	}
 	if mask&hasSession != 0 {
-		reader.Uint()
+		header.SessionLocation = reader.Uint()
 		reader.Uint()
 	}
 	header.LegCount = reader.Count()
@@ -119,7 +114,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
 		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit) | selectBit(c.CredentialID != 0, hasCredentialID) |
-		selectBit(c.IsWithSession, hasWithSession)
+		selectBit(c.IsWithSession, hasWithSession) | selectBit(c.ReservedMoveBytes != 0, hasReservedMoveBytes)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -137,6 +132,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	}
 	if mask&hasCredentialID != 0 {
 		buffer = codec.AppendFixed64(buffer, c.CredentialID)
+	}
+	if mask&hasReservedMoveBytes != 0 {
+		buffer = codec.AppendUint(buffer, uint64(c.ReservedMoveBytes))
 	}
 	return c.appendBody(buffer, mask)
 }
@@ -273,6 +271,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if mask&hasCredentialID != 0 {
 		c.CredentialID = reader.Fixed64()
+	}
+	if mask&hasReservedMoveBytes != 0 {
+		c.ReservedMoveBytes = uint32(reader.Uint())
 	}
 	scopes, descriptor := c.decodeBody(&reader, mask), &typeDescriptors[c.Type]
 	switch {

@@ -38,8 +38,8 @@ type evaluator struct {
 	visitedItemCount int
 	rootItemIDs      []uint64
 	view             meridianv1.AccountView
-	// remainingMoveBytes is the unused part of the limit of EvaluateWithinLimit.
-	remainingMoveBytes int
+	// remainingMoveBytes is the unused part of maxMovedBytes, the limit of EvaluateWithinLimit.
+	maxMovedBytes, remainingMoveBytes int
 }
 
 // Evaluate checks the guards of the local legs of c against the state and the reservations, and on
@@ -51,7 +51,7 @@ func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1
 }
 
 // EvaluateWithinLimit is Evaluate that also returns the size of the local items that it has visited for moves and burns of
-// subtrees. As soon as that exceeds maxMovedBytes, it returns VerdictNo with LargeMoveMessage.
+// subtrees. As soon as that exceeds maxMovedBytes, it returns VerdictNo with NewLargeMoveRefusal.
 func (e *Economy) EvaluateWithinLimit(c *command.Command, plan *Plan, maxMovedBytes int) (verdict Verdict, movedBytes int, refusal *meridianv1.Error) {
 	verdict, refusal = e.evaluateCommand(c, plan, maxMovedBytes)
 	return verdict, maxMovedBytes - e.evaluator.remainingMoveBytes, refusal
@@ -59,7 +59,7 @@ func (e *Economy) EvaluateWithinLimit(c *command.Command, plan *Plan, maxMovedBy
 
 func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes int) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
-	e.decidedPlan, v.remainingMoveBytes = nil, maxMovedBytes
+	e.decidedPlan, v.maxMovedBytes, v.remainingMoveBytes = nil, maxMovedBytes, maxMovedBytes
 	v.begin(c, plan)
 	err := v.checkGuards()
 	for _, counter := range v.counters {

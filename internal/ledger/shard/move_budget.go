@@ -18,11 +18,15 @@ const (
 // replica holds in a plan, a message and a record. The counts are equal on all replicas.
 //
 // Two transactions can exhaust each other's budget. That is no livelock, because the gateway submits a refused command
-// again without HasMoveLimit, one at a time (journal/large-move-budget.md).
+// again with a reservation of package movequeue, to which the budget does not apply (journal/reservation-tree.md).
 type moveBudget struct{ entryBytes, heldBytes int }
 
 // evaluateLimitedMove is economy.Evaluate within the move budget.
 func (s *Shard) evaluateLimitedMove(f *fragment) (economy.Verdict, *meridianv1.Error) {
+	if reservedBytes := f.command.ReservedMoveBytes; reservedBytes != 0 {
+		verdict, _, refusal := s.economy.EvaluateWithinLimit(&f.command, f.plan, int(reservedBytes))
+		return verdict, refusal
+	}
 	limitBytes := s.getMoveLimit(f, s.moveBudget.heldBytes)
 	verdict, movedBytes, refusal := s.economy.EvaluateWithinLimit(&f.command, f.plan, limitBytes)
 	// A reservation that awaits a silent shard can last for a whole outage, so it does not count against moves among the other

@@ -43,10 +43,35 @@ func TestVotesOfLargeMovesHaveABudget(t *testing.T) {
 		for _, waiter := range admittedWaiters {
 			c.requireCode(waiter, meridianv1.Code_CODE_OK)
 		}
-		if refusal := c.requireCode(waiters[len(moves)-1], meridianv1.Code_CODE_OVERLOADED).Error; refusal.Message != economy.LargeMoveMessage {
-			t.Errorf("the last move got %v, expected economy.LargeMoveMessage", refusal)
+		if refusal := c.requireCode(waiters[len(moves)-1], meridianv1.Code_CODE_OVERLOADED).Error; economy.GetRefusedMoveBytes(refusal) <= smallMoveBytes {
+			t.Errorf("the last move got %v, expected a large move's refusal above %d bytes", refusal, smallMoveBytes)
 		}
 		c.execute(moves[len(moves)-1])
+	})
+}
+
+func TestReservationReplacesTheMoveBudgetOnEveryShard(t *testing.T) {
+	runOnBothProtocols(t, func(t *testing.T, newCluster func(*testing.T) *testCluster) {
+		c := newCluster(t)
+		owner, receiver := c.newAccount(2, 0), c.newAccount(1, 0)
+		var operations []*meridianv1.Operation
+		for range maxMoveBytes/cargoBytes + 1 {
+			operations = append(operations, moveItem(owner, receiver, c.mintCargo(owner)))
+		}
+		move := c.compileWithMoveLimit(c.newTransaction(receiver, operations...))
+		submitMove := func(reservedBytes uint32) Waiter {
+			move.ReservedMoveBytes = reservedBytes
+			waiter := c.submitCommand(move)
+			c.runTicks(10, testShardIDs...)
+			return waiter
+		}
+		for reservedBytes, limitBytes := range map[uint32]int{0: maxMoveBytes, 2 * smallMoveBytes: 2 * smallMoveBytes} {
+			movedBytes := economy.GetRefusedMoveBytes(c.requireCode(submitMove(reservedBytes), meridianv1.Code_CODE_OVERLOADED).Error)
+			if movedBytes <= limitBytes || movedBytes > limitBytes+2*command.MaxAttributeBytes {
+				t.Errorf("the move with ReservedMoveBytes %d was refused at %d bytes, expected at the first item above %d", reservedBytes, movedBytes, limitBytes)
+			}
+		}
+		c.requireCode(submitMove(4*maxMoveBytes), meridianv1.Code_CODE_OK)
 	})
 }
 

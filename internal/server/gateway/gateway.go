@@ -20,6 +20,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/quota"
@@ -44,6 +45,8 @@ type Options struct {
 	Cluster routing.Submitter
 	Runtime platform.Runtime
 	Queries Queries
+	// GetSlotMap returns the latest slot map. The default is one with a single shard.
+	GetSlotMap func() *command.SlotMap
 	// Notifications, if set, serves the subscriptions. The gateway closes it.
 	Notifications *notification.Hub
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
@@ -97,14 +100,13 @@ type Gateway struct {
 	loops   []*eventLoop
 	queries queryPool
 
-	admission  *admission.Controller
-	releaser   releaser
-	classes    reservationClasses
-	quotas     *quota.Table
-	largeMoves largeMoveQueue
-	unsent     unsentTable
-	stop       stopSequence
-	counters   counters
+	admission *admission.Controller
+	releaser  releaser
+	classes   reservationClasses
+	quotas    *quota.Table
+	unsent    unsentTable
+	stop      stopSequence
+	counters  counters
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.
@@ -113,6 +115,9 @@ func New(options Options) *Gateway {
 	options.TokenTimeout = cmp.Or(options.TokenTimeout, handshakeTimeout)
 	options.FeedMemoryBytes = cmp.Or(options.FeedMemoryBytes, defaultFeedMemoryBytes)
 	options.TLS = configureProtocols(options.TLS)
+	if options.GetSlotMap == nil {
+		options.GetSlotMap = func() *command.SlotMap { return command.NewSlotMap(1) }
+	}
 	if options.GetBatchLimit == nil {
 		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
 	}

@@ -2,158 +2,168 @@ package gateway
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
-// maxLargeMoveTime is how long an unanswered large move delays the next. It may be waiting for a lost shard.
-const maxLargeMoveTime = 5 * time.Second
-
 var (
 	largeMoveMessage       = []byte(economy.LargeMoveMessage)
-	largeMoveDelayResponse = encodeQueueFailure("the transaction waited too long in the node's queue of large moves")
+	largeMoveDelayResponse = encodeQueueFailure("the transaction waited too long in a shard's queue of large moves")
 )
 
 // limitedMove is the sink of a command with HasMoveLimit. Only the shards know the size of its items. If one refuses it for
-// that size, it has reserved nothing, and waits in the largeMoveQueue.
+// that size, it holds no item, and becomes a reservedMove.
 type limitedMove struct {
 	exchange *exchange
 	// call has the exchange as its Sink.
 	call routing.Call
 	// mintCharge is renewed when the move leaves the queue, because it mints only then.
 	mintCharge quota.Charge
-	// timer ends the wait in the queue, and then the turn of the move. largeMoveQueue.mutex protects it.
-	timer *time.Timer
 }
 
 // DeliverReply implements routing.Sink.
 func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
-	if isLargeMoveRefusal(payload) {
-		m.exchange.gateway.largeMoves.addMove(m)
+	if movedBytes := parseLargeMoveRefusal(payload); movedBytes > 0 {
+		m.reserveSize(movedBytes)
 	} else {
 		m.exchange.DeliverReply(token, status, payload)
 	}
 }
 
-// isLargeMoveRefusal decodes only a payload that contains the message. The burned_amounts of a result can have the same bytes.
-func isLargeMoveRefusal(payload []byte) bool {
+// parseLargeMoveRefusal returns the size at which a shard refused the move, or 0. It decodes only a payload that contains the
+// message. The burned_amounts of a result can have the same bytes.
+func parseLargeMoveRefusal(payload []byte) (movedBytes int) {
 	if !bytes.Contains(payload, largeMoveMessage) {
-		return false
+		return 0
 	}
 	response := &meridianv1.Response{}
-	return response.UnmarshalVT(payload) == nil && response.Error.GetMessage() == economy.LargeMoveMessage
+	if response.UnmarshalVT(payload) != nil {
+		return 0
+	}
+	return economy.GetRefusedMoveBytes(response.Error)
 }
 
-// unlimitedMove is the sink of a limitedMove that has left the queue.
-type unlimitedMove limitedMove
+// reserveSize queues the move on its shards, for a limit of at least movedBytes.
+func (m *limitedMove) reserveSize(movedBytes int) {
+	var compiled command.Command
+	if compiled.Decode(m.call.Payload) != nil {
+		m.exchange.DeliverReply(m.call.Token, routing.StatusUnavailable, nil)
+		return
+	}
+	reserved := &reservedMove{limitedMove: *m, id: rand.Uint64(), limitBytes: movequeue.SelectLimit(movedBytes), slots: m.exchange.gateway.listShardSlots(&compiled)}
+	if compiled.HasMoveLimit, compiled.ReservedMoveBytes = false, 0; reserved.limitBytes != movequeue.Unlimited {
+		compiled.HasMoveLimit, compiled.ReservedMoveBytes = true, uint32(reserved.limitBytes)
+	}
+	// The copy also releases the payloads of the rest of the batch.
+	reserved.call.Payload = compiled.Append(nil)
+	reserved.reserveNextShard()
+}
+
+// listShardSlots returns one slot of each shard of compiled, in ascending order.
+func (g *Gateway) listShardSlots(compiled *command.Command) []command.Slot {
+	slots, slotMap := []command.Slot{compiled.Slot}, g.options.GetSlotMap()
+	for _, leg := range compiled.Legs {
+		slots = append(slots, command.AccountSlot(leg.Account))
+	}
+	slices.Sort(slots)
+	return slices.CompactFunc(slots, func(left, right command.Slot) bool { return slotMap.FindShard(left) == slotMap.FindShard(right) })
+}
+
+// reservedMove is a move that acquires or holds a reservation in the movequeue.Queue of each of its shards. It has one call in
+// flight at a time, apart from those with ignoredReplies, so it needs no mutex.
+type reservedMove struct {
+	limitedMove
+	id         uint64
+	limitBytes int
+	// The move holds the reservations of the first heldCount of slots.
+	slots       []command.Slot
+	heldCount   int
+	waitEndTime time.Duration
+}
+
+func (m *reservedMove) getTime() time.Duration {
+	return m.exchange.gateway.options.Runtime.MonotonicTime()
+}
+
+// reserveNextShard waits for at most half of the remaining time, which leaves the other half for the execution.
+func (m *reservedMove) reserveNextShard() {
+	now := m.getTime()
+	m.waitEndTime = now + (m.call.Deadline-now)/2
+	m.pollShard(now)
+}
+
+func (m *reservedMove) pollShard(now time.Duration) {
+	call := m.makeCall(movequeue.OperationReserve, m.slots[m.heldCount], min(m.waitEndTime, now+movequeue.PollInterval))
+	call.Sink = (*reservationSink)(m)
+	m.exchange.gateway.options.Cluster.Submit([]routing.Call{call})
+}
+
+func (m *reservedMove) makeCall(operation movequeue.Operation, slot command.Slot, deadline time.Duration) routing.Call {
+	request := movequeue.Request{Operation: operation, MoveID: m.id, LimitBytes: m.limitBytes, IsUrgent: m.heldCount > 0}
+	return routing.Call{Slot: slot, Class: m.call.Class, Caller: m.call.Caller, Deadline: deadline, Payload: request.Encode(), Sink: ignoredReplies{}}
+}
+
+// notifyShards sends operation to the first shardCount shards. If a call is lost, that reservation is evicted or expires.
+func (m *reservedMove) notifyShards(operation movequeue.Operation, shardCount int) {
+	for _, slot := range m.slots[:min(shardCount, len(m.slots))] {
+		m.exchange.gateway.options.Cluster.Submit([]routing.Call{m.makeCall(operation, slot, m.getTime()+movequeue.PollInterval)})
+	}
+}
+
+// DeliverReply implements routing.Sink for the move itself. Without an answer the shards may still execute it, so they keep its
+// reservations until those count as stalled.
+func (m *reservedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	if status != routing.StatusDeadlineExceeded && status != routing.StatusUnavailable {
+		m.notifyShards(movequeue.OperationRelease, m.heldCount)
+	}
+	m.limitedMove.DeliverReply(token, status, payload)
+}
+
+// reservationSink receives the replies to the movequeue.OperationReserve of a reservedMove.
+type reservationSink reservedMove
 
 // DeliverReply implements routing.Sink.
-func (m *unlimitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
-	m.exchange.DeliverReply(token, status, payload)
-	m.exchange.gateway.largeMoves.finishMove((*limitedMove)(m))
-}
-
-// largeMoveQueue submits one command at a time without HasMoveLimit. The credentials are served round-robin, and the moves of
-// each in the order of arrival. It is safe for concurrent use.
-type largeMoveQueue struct {
-	mutex   sync.Mutex
-	running *limitedMove
-	// waiting is in the order of the credentials' turns. A credential whose moves timed out keeps its position for a retry, until
-	// the queue is idle. Otherwise its only move would starve whenever a rotation takes longer than the move may wait.
-	waiting []credentialMoves
-}
-
-type credentialMoves struct {
-	caller routing.Caller
-	moves  []*limitedMove
-}
-
-func (q *largeMoveQueue) findCredentialIndex(move *limitedMove) int {
-	return slices.IndexFunc(q.waiting, func(entry credentialMoves) bool { return entry.caller == move.call.Caller })
-}
-
-// addMove queues move for at most half of its remaining time, which leaves the other half for its execution.
-func (q *largeMoveQueue) addMove(move *limitedMove) {
-	// The copy also releases the payloads of the rest of the batch.
-	move.call.Payload = command.RemoveMoveLimit(move.call.Payload)
-	gateway := move.exchange.gateway
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if index := q.findCredentialIndex(move); index >= 0 {
-		q.waiting[index].moves = append(q.waiting[index].moves, move)
-	} else {
-		q.waiting = append(q.waiting, credentialMoves{move.call.Caller, []*limitedMove{move}})
-	}
-	move.timer = time.AfterFunc((move.call.Deadline-gateway.options.Runtime.MonotonicTime())/2, func() {
-		if q.removeMove(move) {
-			gateway.counters.overloadedCount.Add(1)
-			move.exchange.finishRequest(move.call.Token, largeMoveDelayResponse, false)
-		}
-	})
-	q.startNextMove()
-}
-
-// removeMove reports whether move was waiting.
-func (q *largeMoveQueue) removeMove(move *limitedMove) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	index := q.findCredentialIndex(move)
-	if index < 0 {
-		return false
-	}
-	moveIndex := slices.Index(q.waiting[index].moves, move)
-	if moveIndex < 0 {
-		return false
-	}
-	q.waiting[index].moves = slices.Delete(q.waiting[index].moves, moveIndex, moveIndex+1)
-	return true
-}
-
-// finishMove ends the turn of move, unless it has ended.
-func (q *largeMoveQueue) finishMove(move *limitedMove) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.running == move {
-		move.timer.Stop()
-		q.running = nil
-		q.startNextMove()
+func (s *reservationSink) DeliverReply(_ uint64, status routing.Status, _ []byte) {
+	m, e := (*reservedMove)(s), s.exchange
+	switch now := m.getTime(); {
+	case e.ctx.Err() != nil:
+		m.abandonMove(routing.StatusUnavailable)
+	case status == routing.StatusDeadlineExceeded && now < m.waitEndTime:
+		m.notifyShards(movequeue.OperationRenew, m.heldCount)
+		m.pollShard(now)
+	case status != routing.StatusAnswered:
+		m.abandonMove(status)
+	case m.heldCount+1 < len(m.slots):
+		m.heldCount++
+		m.reserveNextShard()
+	default:
+		call := m.call
+		call.Sink, m.heldCount = m, len(m.slots)
+		e.gateway.quotas.RenewCharge(e.credential, m.mintCharge)
+		e.gateway.options.Cluster.Submit([]routing.Call{call})
 	}
 }
 
-// startNextMove submits a waiting move if none is running. The caller holds the mutex.
-func (q *largeMoveQueue) startNextMove() {
-	if q.running != nil {
+// abandonMove ends the wait, and answers the request for the status of its last movequeue.OperationReserve.
+func (m *reservedMove) abandonMove(status routing.Status) {
+	m.notifyShards(movequeue.OperationRelease, m.heldCount+1)
+	if status != routing.StatusDeadlineExceeded {
+		m.exchange.DeliverReply(m.call.Token, status, nil)
 		return
 	}
-	index := slices.IndexFunc(q.waiting, func(entry credentialMoves) bool { return len(entry.moves) > 0 })
-	if index < 0 {
-		q.waiting = nil
-		return
-	}
-	move, remaining := q.waiting[index].moves[0], q.waiting[index].moves[1:]
-	q.waiting[index].moves[0] = nil
-	if q.waiting = slices.Delete(q.waiting, index, index+1); len(remaining) > 0 {
-		q.waiting = append(q.waiting, credentialMoves{move.call.Caller, remaining})
-	}
-	move.timer.Stop()
-	q.running, move.timer = move, time.AfterFunc(maxLargeMoveTime, func() { q.finishMove(move) })
-	call := move.call
-	call.Sink = (*unlimitedMove)(move)
-	// Submit may deliver the reply, which needs the mutex.
-	go func() {
-		if move.exchange.ctx.Err() != nil {
-			call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
-		} else {
-			gateway := move.exchange.gateway
-			gateway.quotas.RenewCharge(move.exchange.credential, move.mintCharge)
-			gateway.options.Cluster.Submit([]routing.Call{call})
-		}
-	}()
+	m.exchange.gateway.counters.overloadedCount.Add(1)
+	m.exchange.finishRequest(m.call.Token, largeMoveDelayResponse, false)
 }
+
+type ignoredReplies struct{}
+
+// DeliverReply implements routing.Sink.
+func (ignoredReplies) DeliverReply(uint64, routing.Status, []byte) {}

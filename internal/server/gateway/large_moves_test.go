@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,16 +10,21 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // sendMove sends a move of actor, and returns its call.
 func sendMove(t *testing.T, node *gatewaytest.Node, stream meridianv1.Ledger_ExchangeClient, actor uint64, timeoutMs uint32) *gatewaytest.Call {
 	t.Helper()
-	move := &meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: actor, ItemId: 1, ToAccount: 100}}}
+	return sendMoveTo(t, node, stream, actor, 100, timeoutMs)
+}
+
+func sendMoveTo(t *testing.T, node *gatewaytest.Node, stream meridianv1.Ledger_ExchangeClient, actor, receiver uint64, timeoutMs uint32) *gatewaytest.Call {
+	t.Helper()
+	move := &meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: actor, ItemId: 1, ToAccount: receiver}}}
 	action := &meridianv1.Action{
 		Actor: actor, RequestId: bytes.Repeat([]byte{1}, 16),
 		Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: []*meridianv1.Operation{move}}},
@@ -39,9 +43,10 @@ func receiveMove(t *testing.T, node *gatewaytest.Node, actor uint64, hasMoveLimi
 	return call
 }
 
+// refuseLargeMoves reports a size with which each move has to run alone on its shards.
 func refuseLargeMoves(calls ...*gatewaytest.Call) {
 	for _, call := range calls {
-		call.Answer(&meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: economy.LargeMoveMessage}})
+		call.Answer(&meridianv1.Response{Error: economy.NewLargeMoveRefusal(3 << 20)})
 	}
 }
 
@@ -119,21 +124,43 @@ func TestQueuedMoveOfARevokedCredentialIsNotSubmitted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlowLargeMoveFailsUnrelatedOnes(t *testing.T) {
+func TestSlowLargeMoveLeavesCapacityToSmallerOnes(t *testing.T) {
+	const smallMoveCount = 20
 	cluster, node := startCluster(t, gateway.Options{})
 	slow, other := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE), openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
 	refuseLargeMoves(sendMove(t, node, slow, 1, 60_000))
-	running := receiveMove(t, node, 1, false)
-	defer running.Answer(&meridianv1.Response{})
-	refuseLargeMoves(sendMove(t, node, other, 2, 1000))
-	var violation error
-	select {
-	case call := <-node.Calls:
-		call.Answer(&meridianv1.Response{})
-	case <-time.After(time.Second):
-		violation = fmt.Errorf("another credential's move was not submitted, and got %v", countCodes(other, 1))
+	defer receiveMove(t, node, 1, false).Answer(&meridianv1.Response{})
+	var running []*gatewaytest.Call
+	for actor := range uint64(smallMoveCount) {
+		sendMove(t, node, other, actor+2, 60_000).Answer(&meridianv1.Response{Error: economy.NewLargeMoveRefusal(65 << 10)})
+		if len(node.Calls) == 0 {
+			t.Fatalf("the small move of actor %d waits, expected it to run beside the others", actor+2)
+		}
+		running = append(running, receiveMove(t, node, actor+2, true))
 	}
-	knownissue.ExpectFailure(t, violation)
+	for _, call := range running {
+		call.Answer(&meridianv1.Response{})
+	}
+	if counts := countCodes(other, smallMoveCount); counts[meridianv1.Code_CODE_OK] != smallMoveCount {
+		t.Errorf("the small moves got %v, expected CODE_OK for each", counts)
+	}
+}
+
+func TestMoveThatExceedsItsReservationReservesMore(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	// The rounds together exceed the queue's capacity, unless each reservation is released.
+	for range 10 {
+		call, movedBytes := sendMove(t, node, stream, 1, 2000), 65<<10
+		for _, expectedBytes := range []uint32{256 << 10, 2 << 20, 0} {
+			call.Answer(&meridianv1.Response{Error: economy.NewLargeMoveRefusal(movedBytes)})
+			if call = receiveMove(t, node, 1, expectedBytes != 0); call.Command.ReservedMoveBytes != expectedBytes {
+				t.Fatalf("after a refusal at %d bytes, ReservedMoveBytes is %d, expected %d", movedBytes, call.Command.ReservedMoveBytes, expectedBytes)
+			}
+			movedBytes = int(expectedBytes) + 1
+		}
+		call.Answer(&meridianv1.Response{})
+	}
 }
 
 func TestResultThatEncodesTheRefusalMessageIsNotQueued(t *testing.T) {
@@ -141,7 +168,7 @@ func TestResultThatEncodesTheRefusalMessageIsNotQueued(t *testing.T) {
 	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
 	// A packed amount below 128 is encoded as one byte of that value.
 	result := &meridianv1.ActionResult{}
-	for _, character := range economy.LargeMoveMessage {
+	for _, character := range economy.NewLargeMoveRefusal(3 << 20).Message {
 		result.BurnedAmounts = append(result.BurnedAmounts, int64(character))
 	}
 	committed, refused := sendMove(t, node, stream, 1, 60_000), sendMove(t, node, stream, 2, 60_000)
@@ -187,27 +214,35 @@ func TestMintOfAQueuedMoveCountsFromItsSubmission(t *testing.T) {
 	}
 }
 
-// No shard refuses a command without HasMoveLimit for its size, so its replicas hold one large move for each gateway.
-func TestKnownIssueConcurrentLargeMovesGrowWithTheNodeCount(t *testing.T) {
-	const nodeCount = 3
+// findAccounts returns an account of each shard, by shard ID.
+func findAccounts(slotMap *command.SlotMap) map[command.ShardID]uint64 {
+	accounts := map[command.ShardID]uint64{}
+	for account := uint64(1); len(accounts) < len(slotMap.Ranges); account++ {
+		accounts[slotMap.FindShard(command.AccountSlot(account))] = account
+	}
+	return accounts
+}
+
+func TestShardRunsOneLargeMoveOfAllNodes(t *testing.T) {
 	cluster := gatewaytest.NewCluster(t)
-	var running []*gatewaytest.Call
-	for range nodeCount {
+	cluster.SlotMap = command.NewSlotMap(4)
+	accounts := findAccounts(cluster.SlotMap)
+	// The first three moves form a cycle, and the last shares no shard with them.
+	for _, shards := range [][2]command.ShardID{{2, 3}, {1, 2}, {3, 1}, {4, 4}} {
 		node := cluster.StartNode(gateway.Options{})
 		credentials := issueCredentials(cluster, meridianv1.Role_ROLE_SERVICE)
 		credentials.Addresses = []string{node.Address}
 		stream := mustSucceed(meridianv1.NewLedgerClient(dialGRPC(t, credentials, credentials.Token, "h2")).Exchange(newTimeoutContext(t)))
-		refuseLargeMoves(sendMove(t, node, stream, 1, 60_000))
-		if call := node.ReceiveCall(); !call.Command.HasMoveLimit {
-			running = append(running, call)
+		refuseLargeMoves(sendMoveTo(t, node, stream, accounts[shards[0]], accounts[shards[1]], 60_000))
+	}
+	receiveMove(t, cluster.Nodes[3], accounts[4], false).Answer(&meridianv1.Response{})
+	for index, actorShard := range []command.ShardID{2, 1, 3} {
+		running := receiveMove(t, cluster.Nodes[index], accounts[actorShard], false)
+		for _, node := range cluster.Nodes {
+			if len(node.Calls) > 0 {
+				t.Fatalf("another large move runs beside that of node %d, expected none", index)
+			}
 		}
+		running.Answer(&meridianv1.Response{})
 	}
-	var violation error
-	if len(running) == nodeCount {
-		violation = fmt.Errorf("one shard has %d concurrent moves without a size limit from %d nodes", len(running), nodeCount)
-	}
-	for _, call := range running {
-		call.Answer(&meridianv1.Response{})
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -78,7 +78,7 @@ type sessionCall struct {
 // admitSessionCall returns a sink that passes the reply to sink, or nil if the location has too many calls.
 func (g *Gateway) admitSessionCall(sink routing.Sink, compiled *command.Command) routing.Sink {
 	admitted := &sessionCall{class: g.classes.sessionCalls, sink: sink}
-	admitted.slot.Owner = reservation.Owner{Credential: compiled.CredentialID, Caller: routing.HashLocation(compiled.Actor, compiled.Type)}
+	admitted.slot.Owner = reservation.Owner{Credential: compiled.CredentialID, Caller: routing.MakeLocationCaller(compiled.Actor, compiled.Type)}
 	if !admitted.class.TryReserve(&admitted.slot, 1) {
 		return nil
 	}

@@ -22,7 +22,8 @@ func (p *process) openGateway(config *tls.Config) {
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
+		GetSlotMap: cluster.GetSlotMap,
+		Cluster:    cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },

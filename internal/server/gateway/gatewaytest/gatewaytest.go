@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
@@ -26,7 +27,10 @@ type Cluster struct {
 	Authority *auth.Authority
 	Verifier  *auth.Verifier
 	Nodes     []*Node
-	t         testing.TB
+	// SlotMap has one shard, unless a test replaces it before the first StartNode.
+	SlotMap *command.SlotMap
+	moves   moveQueues
+	t       testing.TB
 }
 
 // Node is one gateway. Unless Options.Cluster was set, its calls arrive on Calls and wait for the test.
@@ -34,6 +38,8 @@ type Node struct {
 	Gateway *gateway.Gateway
 	Address string
 	Calls   chan Call
+	cluster *Cluster
+	runtime platform.Runtime
 	t       testing.TB
 }
 
@@ -63,7 +69,7 @@ func NewCluster(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Cluster{Authority: authority, Verifier: auth.NewVerifier(authority), t: t}
+	return &Cluster{Authority: authority, Verifier: auth.NewVerifier(authority), SlotMap: command.NewSlotMap(1), t: t}
 }
 
 // StartNode completes options, passes the gateway to each configure function, and serves until the test ends.
@@ -76,13 +82,14 @@ func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	node := &Node{Address: listener.Addr().String(), Calls: make(chan Call, 4096), t: c.t}
+	node := &Node{Address: listener.Addr().String(), Calls: make(chan Call, 4096), cluster: c, t: c.t}
 	if options.Cluster == nil {
 		options.Cluster = node
 	}
 	if options.Runtime == nil {
 		options.Runtime = platform.NewSystem(nil)
 	}
+	node.runtime, options.GetSlotMap = options.Runtime, func() *command.SlotMap { return c.SlotMap }
 	options.Verifier, options.TLS = c.Verifier, identity.NewGatewayConfig()
 	options.Logger = slog.New(slog.DiscardHandler)
 	node.Gateway = gateway.New(options)
@@ -101,9 +108,13 @@ func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.
 	return node
 }
 
-// Submit implements routing.Submitter. It grants every share of a mint quota.
+// Submit implements routing.Submitter. It grants every share of a mint quota, and passes reservations to the shards' move queues.
 func (n *Node) Submit(calls []routing.Call) {
 	for _, call := range calls {
+		if movequeue.IsRequest(call.Payload) {
+			n.submitReservation(call)
+			continue
+		}
 		decoded := Call{Call: call}
 		if err := decoded.Command.Decode(call.Payload); err != nil {
 			n.t.Errorf("decode command: %v", err)
