@@ -22,3 +22,11 @@ func HashPair(first, second uint64) uint64 {
 
 // HashBytes returns the hash of data, continued from previous.
 func HashBytes(previous uint64, data []byte) uint64 { return HashPair(previous, xxh3.Hash(data)) }
+
+// ConvertFlag returns 1 for true and 0 for false.
+func ConvertFlag(flag bool) uint64 {
+	if flag {
+		return 1
+	}
+	return 0
+}

@@ -64,6 +64,7 @@ func newBenchmarkWorld(b *testing.B) *benchmarkWorld {
 		w.firstItemIDs = append(w.firstItemIDs, w.mustRun(imported))
 		w.mustRun(newCheckout(account, firstSession, 0))
 	}
+	w.TakeDigest()
 	w.Trim()
 	return w
 }

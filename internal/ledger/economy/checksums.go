@@ -20,18 +20,11 @@ func (e *Economy) TakeDigest() uint64 {
 
 // HashRow implements writeback.Hasher.
 func (a *accountState) HashRow() uint64 {
-	flags := convertFlag(a.isFrozen) | convertFlag(a.coversAll)<<1 | convertFlag(a.hasLinks)<<2
+	flags := digest.ConvertFlag(a.isFrozen) | digest.ConvertFlag(a.coversAll)<<1 | digest.ConvertFlag(a.hasLinks)<<2
 	fields := digest.HashPair(a.epoch, uint64(a.marketBalance)) + digest.HashPair(a.session.Location, a.session.Incarnation) +
 		digest.HashPair(a.itemCount, a.inventoryVersion) + digest.HashPair(a.items.Hash(), a.index.Hash()) +
 		digest.HashPair(flags<<32|uint64(a.otherWalletCount), uint64(a.leaseChangeCount)<<32|uint64(a.coveredItemCount))
 	return digest.HashPair(a.id, fields)
-}
-
-func convertFlag(flag bool) uint64 {
-	if flag {
-		return 1
-	}
-	return 0
 }
 
 // SealRow implements writeback.Table.

@@ -32,9 +32,7 @@ func (d *changeDigest) sealChange(b *book) {
 		t := row.tracker
 		if word, bit := &t.words.getElements()[row.index/64], uint64(1)<<(row.index%64); word.open&bit != 0 {
 			word.open &^= bit
-			var sequence uint64
-			sequence, d.value = t.book.encodeRow(d.value[:0], t.kind, row.index)
-			hash := digest.HashBytes(sequence, d.value)
+			hash := d.hashRow(t, row.index)
 			t.checksums.setLength(b.market.memory, max(int(t.checksums.length), int(row.index)+1))
 			t.checksums.getElements()[row.index] = uint16(hash)
 			d.hashSum += hash
@@ -42,21 +40,44 @@ func (d *changeDigest) sealChange(b *book) {
 	}
 	clear(d.openRows)
 	d.openRows = d.openRows[:0]
-	hash := d.hashHeader(b)
+	hash := b.hashHeader()
 	b.headerChecksum = uint16(hash)
 	d.hashSum += hash
 }
 
 // hashHeader includes the last candle, the only one that can change.
-func (d *changeDigest) hashHeader(b *book) uint64 {
-	if d.value = b.appendHeader(d.value[:0]); b.candleCount > 0 {
-		d.value = b.getCandle(b.candleCount - 1).append(d.value)
+func (b *book) hashHeader() uint64 {
+	hash := digest.HashPair(b.lastSequence, b.candleCount) + digest.HashPair(b.burnedFees.High, b.burnedFees.Low) +
+		digest.HashPair(uint64(b.openOrderCount)<<32|uint64(b.payableCount), uint64(b.nextExpireTime))
+	if b.fees != nil {
+		hash += digest.HashPair(uint64(b.fees.SaleRatePpm)<<32|uint64(b.fees.BrokerRatePpm), b.fees.Recipient)
 	}
-	return digest.HashBytes(uint64(b.commodity), d.value)
+	if b.candleCount > 0 {
+		last := b.getCandle(b.candleCount - 1)
+		hash += digest.HashPair(uint64(last.startTime), uint64(last.volume)) + digest.HashPair(uint64(last.open), uint64(last.high)) +
+			digest.HashPair(uint64(last.low), uint64(last.close))
+	}
+	return digest.HashPair(hash, (digest.ConvertFlag(b.isHalted)<<1|digest.ConvertFlag(b.isChecked))<<32|uint64(b.commodity))
+}
+
+// hashRow is faster for an order than the hash of its encoding.
+func (d *changeDigest) hashRow(t *rowTracker, index uint32) uint64 {
+	if t.kind != orderRow {
+		var sequence uint64
+		sequence, d.value = t.book.encodeRow(d.value[:0], t.kind, index)
+		return digest.HashBytes(sequence, d.value)
+	}
+	terms := t.book.getTerms(index)
+	hash := digest.HashPair(terms.id, terms.account) + digest.HashPair(uint64(terms.price), uint64(terms.quantity)) +
+		digest.HashPair(uint64(terms.expireTime), uint64(terms.side)<<32|uint64(terms.prepaidFee))
+	if terms.details != nil {
+		hash += digest.HashBytes(terms.details.container, terms.details.metadata)
+	}
+	return digest.HashPair(hash, t.book.orders.at(index).sequence)
 }
 
 func (b *book) verifyHeader() {
-	if uint16(b.market.changes.hashHeader(b)) != b.headerChecksum {
+	if uint16(b.hashHeader()) != b.headerChecksum {
 		panic(rows.MemoryDamage{Key: appendHeaderKey(nil, b.commodity)})
 	}
 }
@@ -65,7 +86,7 @@ func (b *book) verifyHeader() {
 func (t *rowTracker) writeRow(index uint32) {
 	b := t.book
 	sequence, value := b.encodeRow(b.market.checkpoint.value[:0], t.kind, index)
-	if uint16(digest.HashBytes(sequence, value)) != t.checksums.getElements()[index] {
+	if uint16(b.market.changes.hashRow(t, index)) != t.checksums.getElements()[index] {
 		panic(rows.MemoryDamage{Key: appendRowKey(nil, b.commodity, t.kind, sequence)})
 	}
 	b.setRow(t.kind, sequence, value)

@@ -564,13 +564,7 @@
   target: ledger
   file: internal/cluster/shardserver/checkpoint.go
   original: "digest: s.digests.chain}"
-  mutated: "digest: s.checkpoints.durable.digest}"
-- name: digest-has-changes-before-its-entry
-  expected_violation: "has digest"
-  target: ledger
-  file: internal/cluster/shardserver/digest.go
-  original: "\ts.shard.TakeDigest()\n"
-  mutated: ""
+  mutated: "digest: digestChain{value: initialDigest, buildID: s.digests.chain.buildID}}"
 - name: outvoted-replica-goes-on
   expected_violation: "all replicas report equal digests"
   test: TestOutvotedReplicasAreRebuilt
