@@ -86,6 +86,12 @@ type Economy struct {
 	decidedPlan *Plan
 }
 
+// ReleaseScratch drops the references to the plans and votes of earlier commands.
+func (e *Economy) ReleaseScratch() {
+	e.mergedVotes, e.arrivals, e.decidedVotes = vote{}, vote{}, nil
+	e.decidedPlan, e.evaluator.plan, e.committer.plan = nil, nil, nil
+}
+
 // Open returns the Economy whose checkpoint is in config.Rows.
 func Open(config Config) (*Economy, error) {
 	pages := paged.NewStore(config.Rows)

@@ -107,6 +107,9 @@ type step struct {
 // CreditLimit returns the most money that the book may pay into the actor's wallet with its decision.
 func (p *Plan) CreditLimit() int64 { return p.creditLimit }
 
+// IsLarge reports whether the plan should be freed instead of reused. It holds its items until its next use.
+func (p *Plan) IsLarge() bool { return len(p.items)+len(p.vote.cargo) > 2*maxReusedPlanLength }
+
 // truncate empties list, and frees it if a rare large command grew it.
 func truncate[Element any](list []Element) []Element {
 	if cap(list) > maxReusedPlanLength {

@@ -126,7 +126,7 @@ func (s *Shard) freeFragment(f *fragment) {
 			s.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
-	if f.plan != nil {
+	if f.plan != nil && !f.plan.IsLarge() {
 		s.freePlans.Push(f.plan)
 	}
 	clear(f.participants)

@@ -238,6 +238,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes, s.moveBudget.entryBytes = 0, 0
+	s.releaseLargeScratch()
 	s.prefetchFreePlans()
 	s.expireOrders()
 }

@@ -22,6 +22,9 @@ import (
 // encoding of a shorter one has already removed what such a compressor would find.
 const minCompressedBytes = 1024
 
+// maxReusedBodyBytes is the largest record whose buffers a Log keeps. It is above the largest request.
+const maxReusedBodyBytes = 4 << 20
+
 // maxSpareBufferCount is more than the buffers that one batch of entries fills.
 const maxSpareBufferCount = 16
 
@@ -117,6 +120,9 @@ func (l *Log) Append(record *meridianv1.TransactionRecord) {
 		}
 	}
 	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
+	if len(l.body) > maxReusedBodyBytes {
+		l.body, l.compressed = nil, nil
+	}
 	if l.indexRecord(record, address, isLate) {
 		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-record.Timestamp)
 	}

@@ -23,5 +23,8 @@ func (l *List) Add(effectType meridianv1.EffectType, account uint64) *meridianv1
 // Effects returns the effects added since Reset. They are valid until the next Reset.
 func (l *List) Effects() []*meridianv1.Effect { return l.effects[:l.count] }
 
+// GetCapacity returns the number of effects that the list keeps for reuse.
+func (l *List) GetCapacity() int { return len(l.effects) }
+
 // Reset empties the list.
 func (l *List) Reset() { l.count = 0 }
