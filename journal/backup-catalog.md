@@ -45,6 +45,9 @@ states need no change. `verifyParts` and `partReader` are the two functions that
 The first version let a writer start a chain without recording it. A test that pauses a writer at each of its first 90 calls found the fault: the writer woke, found its last increment
 deleted by its successor's retention, and stored the first increment of a new chain. The next takeover continued that chain, which had no base. Hence `ReservedChain`.
 
+A new writer at first removed its predecessor's running base at once. If that manifest was stored a moment later, the base was reported as complete and then deleted, with the times
+that only it could restore. `TestFollowersStartTogetherOnAnEmptyLocation` failed for that in 1 of 10 runs. Such a base is now *abandoned*, and is verified or removed after 30 s.
+
 The first planner deleted a damaged base to make space, and then took no new one, because the base before it was young enough. A failed base now stays due.
 
 **Tests.** `simulation_test.go` runs whole commands against a store in memory, in simulated time. See `TestPausedWriterDamagesNothing`, `TestSuccessMeansRestorableUnderRandomFaults` and `TestRetentionPlan`.

@@ -23,6 +23,8 @@ type recordState string
 const (
 	// stateUploading is that of a base from before its first object until its manifest has been read back.
 	stateUploading recordState = "uploading"
+	// stateAbandoned is that of an earlier writer's upload, from the record's WriteTime on. That writer may still store the manifest.
+	stateAbandoned recordState = "abandoned"
 	// stateUnverified is that of objects that were found in a listing, or whose first read failed.
 	stateUnverified recordState = "unverified"
 	stateVerified   recordState = "verified"
@@ -70,6 +72,9 @@ func (r record) String() string {
 
 // isUsable reports whether a restore may succeed with the record's objects.
 func (r record) isUsable() bool { return r.State == stateVerified || r.State == stateUnverified }
+
+// isUnfinished reports whether the record is of a base whose manifest has not been seen.
+func (r record) isUnfinished() bool { return r.State == stateUploading || r.State == stateAbandoned }
 
 func (r record) isVerified() bool { return r.State == stateVerified }
 

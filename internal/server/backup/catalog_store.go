@@ -167,14 +167,16 @@ func (r repository) loadCatalog(cluster ClusterIdentity) (*catalog, error) {
 	return c, nil
 }
 
-// addListedBases reconciles c.Bases with manifests. The upload of an earlier writer has either stored its manifest, or failed.
+// addListedBases reconciles c.Bases with manifests.
 func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
-	c.Bases = slices.DeleteFunc(c.Bases, func(other record) bool { return other.State == stateUploading })
 	isListed := map[string]bool{}
 	for _, object := range manifests {
 		found := parseBaseName(object.Name)
-		if isListed[found.id] = true; c.findRecord(found.id) != nil {
+		isListed[found.id] = true
+		if recorded := c.findRecord(found.id); recorded != nil && !recorded.isUnfinished() {
 			continue
+		} else if recorded != nil {
+			c.removeRecords(found.id)
 		}
 		// The retention needs the times. After a failed read, the verification sets them.
 		added := record{BaseID: found.id, First: found.position, Last: found.position, State: stateUnverified}
@@ -187,6 +189,8 @@ func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
 	for index, recorded := range c.Bases {
 		if !isListed[recorded.BaseID] && recorded.isVerified() {
 			c.Bases[index].State = stateUnverified
+		} else if recorded.State == stateUploading {
+			c.Bases[index].State, c.Bases[index].WriteTime = stateAbandoned, time.Now()
 		}
 	}
 }

@@ -182,3 +182,30 @@ func TestChainOfAnEarlierReleaseIsContinuedOnlyWithDigests(t *testing.T) {
 		})
 	}
 }
+
+func TestBaseThatIsCompletedAfterATakeoverIsKept(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.startCommand(func(called operation, name string) error {
+			if called == operationCreate && strings.HasPrefix(name, "bases/") {
+				time.Sleep(settleTime)
+			}
+			return nil
+		})
+		time.Sleep(baseDuration + incrementInterval)
+		untilTime := time.Now().Add(-2 * incrementInterval).UnixNano()
+		s.stopAndRestore(s.runCommand(2 * checkInterval))
+		_, err := s.restoreTo(s.memoryStore, untilTime, untilTime)
+		s.requireNoError(err)
+	})
+}
+
+func TestAbandonedBaseIsDeletedAndIsNoDamage(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.runCommand(baseDuration / 2).kill()
+		s.stopAndRestore(s.runCommand(2 * checkInterval))
+		s.assertObjectCount(basePartDirectory, 1)
+		if c, err := (repository{s.memoryStore}).readNewestCatalog(ClusterIdentity{}); err != nil || len(c.Bases) != 1 {
+			s.Fatalf("the catalog is %+v with error %v, expected one base", c, err)
+		}
+	})
+}

@@ -179,7 +179,7 @@ func (f *follower) advance(ctx, workContext context.Context) (stored *meridianv1
 	}
 	if err = roleError; err == nil {
 		if err = w.prepareAppend(workContext); err != nil {
-			f.steps.noteFailedWrite()
+			f.steps.noteFailedWrite(err)
 		}
 	}
 	if err == nil {
@@ -194,7 +194,7 @@ func (f *follower) advance(ctx, workContext context.Context) (stored *meridianv1
 	if f.steps.currentTime = (time.Time{}); err == nil && len(stored.Cuts) > 0 {
 		f.steps.currentTime = startTime
 	}
-	if roleError != nil || isPermanent(err) {
+	if roleError != nil || isPermanent(err) || errors.Is(err, errCatalogReplaced) || w.role == roleCandidate && errors.Is(err, fs.ErrExist) {
 		return stored, err
 	}
 	if f.steps.startSteps(ctx); w.role == roleWriter && time.Since(w.commitTime) >= checkInterval {
@@ -229,7 +229,7 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 	}
 	sizeBytes, err := f.writer.appendIncrement(increment)
 	if err != nil {
-		f.steps.noteFailedWrite()
+		f.steps.noteFailedWrite(err)
 		return nil, err
 	}
 	f.gaps, f.storedCredentials = gapDetector{}, cmp.Or(increment.Credentials, f.storedCredentials)

@@ -18,6 +18,8 @@ type stepKind int
 const (
 	// stepDelete deletes the objects that no record refers to.
 	stepDelete stepKind = iota
+	// stepResolve verifies the abandoned bases that have got a manifest, and removes the others.
+	stepResolve
 	// stepUpload takes a base.
 	stepUpload
 	// stepVerify reads, at full speed, the unverified records that the latest restore needs.
@@ -33,7 +35,7 @@ const (
 )
 
 func (k stepKind) String() string {
-	return [stepKindCount]string{"deletion", "base", "verification", "check", "retention", "scrub", "scrub"}[k]
+	return [stepKindCount]string{"deletion", "check of an abandoned base", "base", "verification", "check", "retention", "scrub", "scrub"}[k]
 }
 
 type step struct {
@@ -56,6 +58,8 @@ type planInput struct {
 	isCurrent bool
 	// hasGarbage is true if the location may have objects without a record, and hasUploadFailed if the last base failed.
 	hasGarbage, hasUploadFailed bool
+	// hasWriteFailed is true if the write of an increment or an epoch has failed recently, so that the location may be full.
+	hasWriteFailed bool
 	// A kind is not planned while it runs, or while it is delayed after its last step.
 	isRunning, isDelayed [stepKindCount]bool
 }
@@ -70,6 +74,11 @@ func planStep(c *catalog, input planInput) (_ step, isDue bool) {
 		switch kind {
 		case stepDelete:
 			isDue = input.hasGarbage
+		case stepResolve:
+			// The earlier writer cancels its upload when it next verifies its epoch.
+			next.records = slices.DeleteFunc(slices.Clone(c.Bases), func(base record) bool {
+				return base.State != stateAbandoned || !input.hasWriteFailed && input.now.Sub(base.WriteTime).Abs() < checkInterval
+			})
 		case stepUpload:
 			// The deletion frees space, and would take the parts of a base that is not in its copy of the catalog for garbage.
 			isDue = input.isChainOpen && !input.isRunning[stepDelete] && isBaseDue(c, input)
@@ -157,7 +166,7 @@ func planScrub(c *catalog, now time.Time, isLatest bool) (selected []record) {
 				dueTime = time.Time{}
 			}
 			// stepVerify reads what is needed and unverified.
-			if dueTime.Before(earliestTime) && candidate.State != stateUploading && isNeeded[candidate.getName()] == isLatest && (!isLatest || candidate.isVerified()) {
+			if dueTime.Before(earliestTime) && !candidate.isUnfinished() && isNeeded[candidate.getName()] == isLatest && (!isLatest || candidate.isVerified()) {
 				selected, earliestTime = []record{candidate}, dueTime
 			}
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ type stepRunner struct {
 	results chan stepResult
 
 	hasGarbage bool
-	// deleteTime is when the last stepDelete started.
-	deleteTime time.Time
+	// deleteTime is when the last stepDelete started, and writeFailureTime when noteFailedWrite last noted a failure.
+	deleteTime, writeFailureTime time.Time
 	// clusterTime is the latest that an increment or a stepDelete has reported.
 	clusterTime int64
 	// currentTime is when the last increment began, on the local clock, or zero if that did not reach the present.
@@ -58,7 +59,7 @@ func (r *stepRunner) startSteps(ctx context.Context) {
 		input := planInput{
 			now: time.Now(), clusterTime: r.clusterTime, baseInterval: r.BaseInterval, retention: r.Retention,
 			isChainOpen: r.writer.end != nil && r.writer.isTailKnown, isCurrent: !r.currentTime.IsZero(),
-			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0,
+			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0, hasWriteFailed: time.Since(r.writeFailureTime) < checkInterval,
 		}
 		for kind, slot := range r.slots {
 			input.isRunning[kind], input.isDelayed[kind] = slot.cancel != nil, input.now.Before(slot.nextTime)
@@ -120,7 +121,11 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 		var reports []func()
 		isIntact := true
 		err := v.verifyRecords(ctx, next.records, func(verified record, damage error) {
-			reports, isIntact = append(reports, func() { r.writer.applyVerification(verified, damage) }), isIntact && damage == nil
+			report := func() { r.writer.applyVerification(verified, damage) }
+			if next.kind == stepResolve && verified.State == stateDamaged {
+				report = func() { r.removeRecords(verified.BaseID) }
+			}
+			reports, isIntact = append(reports, report), isIntact && damage == nil
 		})
 		return func() {
 			for _, report := range reports {
@@ -171,9 +176,11 @@ func (r *stepRunner) prepareDeletion() stepWork {
 	}
 }
 
-// noteFailedWrite schedules a deletion, since the location may be full.
-func (r *stepRunner) noteFailedWrite() {
-	r.hasGarbage = r.hasGarbage || time.Since(r.deleteTime) >= checkInterval
+// noteFailedWrite schedules a deletion, since the location may be full, unless err shows that another command was faster.
+func (r *stepRunner) noteFailedWrite(err error) {
+	if !errors.Is(err, fs.ErrExist) && !errors.Is(err, errCatalogReplaced) {
+		r.hasGarbage, r.writeFailureTime = r.hasGarbage || time.Since(r.deleteTime) >= checkInterval, time.Now()
+	}
 }
 
 func (r *stepRunner) finishStep(result stepResult) {

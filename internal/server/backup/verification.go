@@ -177,7 +177,7 @@ func VerifyLocation(ctx context.Context, location string, reportDamage func(erro
 	if err != nil {
 		return 0, 0, err
 	}
-	err = verifier{source, c.ClusterID, true, concurrentRequestCount}.verifyRecords(ctx, slices.Concat(c.Bases, c.Runs), func(verified record, damage error) {
+	err = verifier{source, c.ClusterID, true, concurrentRequestCount}.verifyRecords(ctx, slices.DeleteFunc(slices.Concat(c.Bases, c.Runs), record.isUnfinished), func(verified record, damage error) {
 		if c.applyVerification(verified); damage == nil {
 			verifiedBytes += verified.SizeBytes
 		} else if !source.hasExpired(verified) {
