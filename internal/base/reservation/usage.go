@@ -64,10 +64,13 @@ func (u *Usage) AddAmount(owner Owner, change int) {
 }
 
 func addAmount[Key hashtable.Key](amounts *hashtable.Table[Key, int], key Key, change int) {
-	if amount := amounts.Get(key) + change; amount != 0 {
-		amounts.Set(key, amount)
-	} else {
+	switch amount := amounts.Find(key); {
+	case amount != nil && *amount+change != 0:
+		*amount += change
+	case amount != nil:
 		amounts.Delete(key)
+	case change != 0:
+		amounts.Set(key, change)
 	}
 }
 

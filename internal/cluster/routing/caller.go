@@ -49,11 +49,12 @@ func MakeLocationCaller(location uint64, commandType command.Type) uint64 {
 // IdentifyLocation adds the instance's location to the Caller of a session call or a checkout. Other classes count only credentials.
 func (c *Call) IdentifyLocation() {
 	if c.Class == ClassSession || c.Class == ClassCheckout {
-		c.Caller.locationHash = hashLocation(command.PeekHeader(c.Payload))
+		c.Caller.locationHash = hashLocation(c.Payload)
 	}
 }
 
-func hashLocation(header command.Header) uint32 {
+func hashLocation(payload []byte) uint32 {
+	header := command.PeekHeader(payload)
 	return max(hashID(MakeLocationCaller(cmp.Or(header.SessionLocation, header.Actor), header.Type)), 1)
 }
 

@@ -75,6 +75,17 @@ func (t *Table[K, V]) Get(key K) (value V) {
 	return t.slots[t.findSlot(key, key.Hash()|occupiedBit)].value
 }
 
+// Find returns the address of the value of key, or nil. It is valid until the next Set or deletion.
+func (t *Table[K, V]) Find(key K) *V {
+	if t.count == 0 {
+		return nil
+	}
+	if found := &t.slots[t.findSlot(key, key.Hash()|occupiedBit)]; found.hash != 0 {
+		return &found.value
+	}
+	return nil
+}
+
 // Prefetch starts to load the slot at which a search for key begins, and the next, which Delete reads.
 func (t *Table[K, V]) Prefetch(key K) {
 	if len(t.slots) > 0 {
