@@ -12,6 +12,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Recovery of a replica whose disk may be old](recovery.md)
 - [Power loss on separate kernels](power-loss.md)
 - [Full disks and latent damage](disk-faults.md)
+- [Replicas execute every entry, and compare digests](replica-digests.md)
 - [The cluster's time](cluster-clock.md)
 - [The cluster's time is an interval](time-interval.md)
 - [Replicas agree on which segments may be missing](archive-manifest.md)

@@ -1,5 +1,7 @@
 # Followers that execute, or followers that apply the leader's changes
 
+The deltas were later deleted: see [replica-digests.md](replica-digests.md).
+
 ## The problem
 
 Applying the log was 37 to 39% of the nodes' CPU in `peak`, and two thirds of that was followers repeating the leader's work.

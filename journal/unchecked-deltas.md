@@ -1,7 +1,7 @@
 # Followers copy a leader's damaged memory
 
 [follower-deltas.md](follower-deltas.md) records it: a follower applies the leader's changes without computing them, so a flipped bit in the leader's memory reaches every replica with the next change of that account.
-It is **not fixed**, and no fix was built. These were reasoned about.
+No fix was built then, and these were reasoned about. [replica-digests.md](replica-digests.md) has the later one.
 
 | option | drawback |
 |---|---|

@@ -13,6 +13,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
 const (
@@ -69,6 +70,7 @@ type damagedCluster struct {
 }
 
 func startDamagedCluster(t *testing.T) *damagedCluster {
+	clustertest.AllowDamagedMemory(t)
 	c := &damagedCluster{testCluster: startCluster(t, localcluster.Options{ShardCount: 1}), quantity: uniqueQuantity}
 	grant := client.NewTransaction(client.Party{Account: holderAccount}, "grant").MintMoney(holderAccount, currency, uniqueBalance)
 	response, err := c.ledger.Call(c.ctx, grant.MintItem(client.Stack{Type: uniqueItemType, Quantity: uniqueQuantity}, client.Destination{Account: holderAccount}).Request())

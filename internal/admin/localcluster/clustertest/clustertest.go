@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -98,7 +99,17 @@ func buildBinary(name, tags string) (string, error) {
 	return path, nil
 }
 
-// Start starts a cluster, by default in a temporary directory, and stops it when the test ends.
+// damagedStatePattern matches the log lines of a replica that is outvoted, is disputed, or has a resident row with a wrong checksum.
+var damagedStatePattern = regexp.MustCompile(`.*(state in memory is damaged|replicas have different digests).*`)
+
+// damagingTests has the arguments of AllowDamagedMemory as its keys.
+var damagingTests sync.Map
+
+// AllowDamagedMemory declares that t damages the memory of its nodes.
+func AllowDamagedMemory(t testing.TB) { damagingTests.Store(t, true) }
+
+// Start starts a cluster, by default in a temporary directory, and stops it when the test ends. The test fails if
+// a node has reported damaged state in memory, unless it has called AllowDamagedMemory.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	if options.Binary == "" {
@@ -116,8 +127,11 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 			t.Error(err)
 		}
 		for _, node := range cluster.Nodes() {
+			log, _ := os.ReadFile(node.LogPath)
+			if _, isAllowed := damagingTests.Load(t); !isAllowed && damagedStatePattern.Match(log) {
+				t.Errorf("%s has reported damaged state: %s", node.Name, damagedStatePattern.Find(log))
+			}
 			if t.Failed() {
-				log, _ := os.ReadFile(node.LogPath)
 				t.Logf("end of %s:\n%s", node.LogPath, log[max(0, len(log)-logTailBytes):])
 			}
 			if err := node.DeletePosition(); err != nil {

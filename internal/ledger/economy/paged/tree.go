@@ -137,18 +137,6 @@ func (t Tree) findPage(key Key) Cursor {
 	return Cursor{tree: t, page: found}
 }
 
-// findResidentBlock returns the block that probably covers key, or nil. It reads no page.
-func (t Tree) findResidentBlock(key Key) *block {
-	if !key.isLess(t.tail.lower) {
-		return &t.tail
-	}
-	pages := t.getPages()
-	if index := searchPages(pages, key); index < len(pages) {
-		return &pages[index].block
-	}
-	return nil
-}
-
 // Seek returns the position of key, or that at which it would be inserted, and whether a record is
 // there: none is at the end of a page. Pages never divide records unless their keys have the same High,
 // so Seek(Key{High: high}) finds the record with that High if there is only one.
