@@ -1,7 +1,7 @@
 package economy
 
 import (
-	"strconv"
+	"fmt"
 	"strings"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -20,13 +20,13 @@ const (
 
 // NewLargeMoveRefusal returns the refusal of a move of at least movedBytes.
 func NewLargeMoveRefusal(movedBytes int) *meridianv1.Error {
-	return &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: largeMovePrefix + strconv.Itoa(movedBytes), RetryAfterMs: largeMoveRetryMs}
+	return &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: largeMovePrefix + fmt.Sprint(movedBytes), RetryAfterMs: largeMoveRetryMs}
 }
 
 // GetRefusedMoveBytes returns the argument of NewLargeMoveRefusal, or 0 for any other refusal or nil.
 func GetRefusedMoveBytes(refusal *meridianv1.Error) (movedBytes int) {
 	if size, isLargeMove := strings.CutPrefix(refusal.GetMessage(), largeMovePrefix); isLargeMove {
-		movedBytes, _ = strconv.Atoi(size)
+		_, _ = fmt.Sscan(size, &movedBytes)
 	}
 	return movedBytes
 }
