@@ -69,6 +69,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 ## Overload and partial failures
 
 - [One admission controller](admission.md)
+- [One tree of reservations](reservation-tree.md)
 - [Throughput and latency at saturation](saturation.md)
 - [Overload](overload.md)
 - [Leaving an overload](metastable-overload.md)
@@ -289,7 +290,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
 - [Large moves had no memory budget](large-move-budget.md)
 - [A credential's only large move starved](large-move-starved.md)
-- [Large moves through several nodes exceed the memory limit (open)](large-moves-exceed-memory-limit.md)
+- [Large moves through several nodes exceed the memory limit](large-moves-exceed-memory-limit.md)
 - [The SDK could not connect with the largest tokens](large-scope-token-unusable.md)
 - [One failed read made a complete backup exit with an error](last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
@@ -433,7 +434,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
 - [Three leads on slow links, slow disks and a warning](slow-link-leads.md)
 - [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
-- [Large moves to a slow shard fail other moves (open)](slow-shard-holds-move-queue.md)
+- [Large moves to a slow shard fail other moves](slow-shard-holds-move-queue.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [Duplicate chunks kept a snapshot from finishing on a slow link](snapshot-on-a-slow-link.md)
 - [split retried a dead node](split-after-node-loss.md)
@@ -472,7 +473,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unknown fields of session calls, closures and new credentials were ignored](unknown-fields-of-other-changes.md)
 - [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
-- [Feeds hold large records outside every budget (open below 2 MiB)](unread-feeds-hold-large-records.md)
+- [Feeds hold large records outside every budget](unread-feeds-hold-large-records.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore](unreadable-increments-delay-restore.md)

@@ -17,3 +17,5 @@ and `overload` 10,504 and 10,439. All four are within 0.3% of the offered rate. 
 `TestCallsIdentifyTheirCredential`, `TestQueryContextIdentifiesItsCredential`.
 
 **Still open.** One location can take the checkout slots of its own credential: `TestKnownIssueOneCallerTakesItsCredentialsCheckoutSlots`.
+
+**Later.** [The tree of reservations](reservation-tree.md) replaced this mechanism, and has the current tests and figures.

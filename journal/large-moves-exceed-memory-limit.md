@@ -1,4 +1,4 @@
-# Large moves through several nodes exceed the memory limit (open)
+# Large moves through several nodes exceed the memory limit
 
 **Found by** the measurements for [moves to a slow shard](slow-shard-holds-move-queue.md).
 
@@ -11,3 +11,5 @@ The heap was not profiled, so how much of the peak this explains is unknown.
 **Considered, not built.** One queue for the cluster changes the protocol between nodes. A refusal by the shards [caused a livelock](large-move-budget.md).
 
 **Test.** `TestKnownIssueConcurrentLargeMovesGrowWithTheNodeCount` shows the gateways' part, with scripted shards. It does not measure memory.
+
+**Later.** [The tree of reservations](reservation-tree.md) replaced this mechanism, and has the current tests and figures.

@@ -1,4 +1,4 @@
-# Large moves to a slow shard fail other moves (open)
+# Large moves to a slow shard fail other moves
 
 **Found by** an independent tester (a model) of [the budget for large moves](large-move-budget.md), which caused it.
 
@@ -26,3 +26,5 @@ The unchanged build's peak is well above the 1,535 MiB of [the earlier measureme
 **Not tried.** A budget for each peer shard, or a refusal that carries the move's size, so that the node can run small ones concurrently.
 
 **Test.** `TestKnownIssueSlowLargeMoveFailsUnrelatedOnes`.
+
+**Later.** [The tree of reservations](reservation-tree.md) replaced this mechanism, and has the current tests and figures.

@@ -1,4 +1,4 @@
-# Feeds hold large records outside every budget (open below 2 MiB)
+# Feeds hold large records outside every budget
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -31,3 +31,5 @@ Permits for the whole node would let slow readers stop the feeds of other creden
 
 **Test.** `TestFeedsOfOneCredentialHoldFewCopiesOfALargeRecord` and `TestStalledPermitHoldersAreCancelledOnlyForAWaitingFeed`.
 `TestKnownIssueEachFeedHoldsACopyOfALargeRecord` shows the case below 2 MiB.
+
+**Later.** [The tree of reservations](reservation-tree.md) replaced this mechanism, and has the current tests and figures.
