@@ -43,7 +43,7 @@ A digest of outputs alone misses a damaged row that has not mattered yet. A chec
 | Hash what a checkpoint writes | Not built. Replicas checkpoint at different indexes, so nothing is comparable. Aligning them would take the schedule from the host, and make a follower with a checkpoint in progress wait. |
 | A sum over all rows, updated by each checkpoint | Not built. It needs each old value from the store, a first full scan, and still aligned checkpoints to compare. |
 | Scan all rows on all replicas at one index | Not built. It takes time in proportion to the state, so it finds damage hours later. |
-| Hash the encoding of each changed account after each entry | Tried as a two-line change of `accountRows.SealRow`, and not committed. See below. |
+| Hash the encoding of each changed account after each entry | Tried as two more lines in `accountRows.SealRow`, on top of the chosen design, and not committed. See below. |
 | **A checksum in each page that changes with its records; the row's hash is its scalars and those checksums** | Chosen. A change costs O(1), and the same value lets a replica verify a row alone. |
 
 Other jobs made times vary by a factor of two, so these are shares of one CPU profile: of each benchmark in `economy` and `market`, 5 s each. They overstate, because the
@@ -84,6 +84,9 @@ The simulator found three mistakes in its first 300 seeds with damaged memory:
 - A snapshot waited for a *quorum* of equal digests. With two states among five replicas it always waited its 3 s, and the group never recovered. One matching voter now suffices.
 - A dispute outlived the wiped disk of the other replica, and blocked the snapshot that the group needed.
 - A reserved plan changed an account without looking it up again, and so sealed a damaged balance with a new checksum.
+
+After those fixes 1,200 further seeds passed at d45fcb4, 300 of them with damaged memory. In 19 exports a damaged node had no voter to confirm its state, and 31 disputes needed the operator.
+The seeds make double faults common.
 
 Two planted bugs were not caught in 80 seeds. One stored no digest in a checkpoint, which only makes the chain start again; it now stores a wrong one. The other counted the changes that a split's new shard
 makes when it opens, and was dropped.
