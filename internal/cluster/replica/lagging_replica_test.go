@@ -167,7 +167,7 @@ func (c *testCluster) checkCatchUp(n *testNode) error {
 	return nil
 }
 
-func TestKnownIssueOnlyIntactReplicaLagsBeyondEveryLog(t *testing.T) {
+func TestLimitOnlyIntactReplicaLagsBeyondEveryLog(t *testing.T) {
 	c := newClusterWithReleasedEntries(t)
 	knownissue.ExpectFailure(t, c.checkCatchUp(c.nodes[2]))
 }

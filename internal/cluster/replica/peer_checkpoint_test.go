@@ -244,7 +244,7 @@ func TestOverwrittenEntryOfAPeerIsNotTakenForTheBaseAtAnUpgrade(t *testing.T) {
 }
 
 // The replicas cannot tell this from the case in which the new leader has overwritten the last entry of node 1.
-func TestKnownIssueUpgradeWithDamageAfterAnElectionAtTheLogsBase(t *testing.T) {
+func TestLimitUpgradeWithDamageAfterAnElectionAtTheLogsBase(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	lastIndex := c.stopBeforeCommitIsStored(c.nodes[0])
 	c.writeValues(2)

@@ -86,7 +86,7 @@ func TestPeerThatWasConnectedBeforeTheTakeoverRefusesTheOriginal(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal(t *testing.T) {
+func TestLimitPeerThatHasNotHeardOfTheCopyAcceptsTheOriginal(t *testing.T) {
 	var violation error
 	if isOriginalAccepted(t, false) {
 		violation = errors.New("node 3 accepted the original")

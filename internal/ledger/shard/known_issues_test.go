@@ -37,7 +37,7 @@ func TestKnownIssueHandedOffActionDelaysRevocationInItsSlot(t *testing.T) {
 	knownissue.ExpectFailure(t, i.checkFinalResponse(i.submit(newRead(neighbor))))
 }
 
-func TestKnownIssueFrozenActorNamesTransactionOfOtherAccounts(t *testing.T) {
+func TestLimitFrozenActorNamesTransactionOfOtherAccounts(t *testing.T) {
 	c := newTestCluster(t)
 	actor, payer := c.newAccount(1, 0), c.newAccount(1, 10)
 	c.execute(c.newAction(actor, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: true}}}))

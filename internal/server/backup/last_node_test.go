@@ -67,7 +67,7 @@ func TestLastNodeServesTheBacklogOfARunningBackup(t *testing.T) {
 }
 
 // The node cannot tell this caller from the revoked one of TestIsolatedNodeRefusesARevokedOperator.
-func TestKnownIssueLastNodeRefusesItsLogToARestartedBackup(t *testing.T) {
+func TestLimitLastNodeRefusesItsLogToARestartedBackup(t *testing.T) {
 	c := startCluster(t, localcluster.Options{ShardCount: 1})
 	c.mintMoney(1, 77)
 	_, err := c.killFollowers().ReadLog(c.ctx, &meridianv1.ReadLogRequest{Shard: 1, LastIndex: math.MaxUint64})

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-func TestKnownIssueInitialInstanceCredentialHasNoLimits(t *testing.T) {
+func TestLimitInitialInstanceCredentialHasNoLimits(t *testing.T) {
 	authority, err := auth.NewAuthority()
 	if err != nil {
 		t.Fatal(err)

@@ -28,7 +28,7 @@ func TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueVersionOfAPageIgnoresLeases(t *testing.T) {
+func TestLimitVersionOfAPageIgnoresLeases(t *testing.T) {
 	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), false)
 	owner := s.createAccount(0)
 	s.mintItem(owner, 1, 0)
