@@ -69,6 +69,39 @@ func (s imageScenario) checkImagesCatchUp(t *testing.T) {
 	}
 }
 
+// checkImagesCompleteAQuorum starts the other nodes, as suspect voters if shouldRebootPeers is set. It fails the test unless
+// the topology group recovers, and then commits with a quorum that needs every rebuilt image.
+func (s imageScenario) checkImagesCompleteAQuorum(t *testing.T, shouldRebootPeers bool) {
+	c := s.runImagesAlone(t)
+	for id := s.imageCount + 1; id <= uint32(s.replicaCount); id++ {
+		if shouldRebootPeers {
+			c.rebootNode(id, func() {})
+		} else {
+			c.startNode(id)
+		}
+	}
+	c.RunFor(5 * time.Second)
+	minorityCount := s.replicaCount / 2
+	c.waitUntil(time.Minute, func(status *meridianv1.ClusterStatus) bool {
+		// An image may have no shard, and the suspect voters of a shard that has lost one wait for an operator.
+		return status.TopologyGroup.FailuresTolerated == int32(minorityCount) && (status.Settled || shouldRebootPeers)
+	})
+	lastRunningID := uint32(s.replicaCount - minorityCount)
+	for id := lastRunningID + 1; id <= uint32(s.replicaCount); id++ {
+		c.nodes[id].Kill()
+	}
+	const tokenID = 2000
+	_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: tokenID, Role: meridianv1.Role_ROLE_JOIN}))
+	c.check(err)
+	c.RunFor(time.Second)
+	expected := c.nodes[lastRunningID].agent.State()
+	for id := uint32(1); id <= s.imageCount; id++ {
+		if state := c.nodes[id].agent.State(); !state.EqualVT(expected.Topology) || !c.hasRevocation(id) || state.FindCredential(tokenID) == nil {
+			t.Fatalf("node %d has %v, expected %v with the revocation and join token %d", id, state, expected, tokenID)
+		}
+	}
+}
+
 // listImageDelays covers each step of the first election and commit, and then the placement of the shards.
 func listImageDelays() (delays []time.Duration) {
 	for delay := time.Duration(0); delay < time.Second; delay += time.Millisecond + delay/2 {
@@ -83,6 +116,11 @@ func TestImagesOfAMinorityKeepNoSecondHistory(t *testing.T) {
 			for _, shouldRebootOriginals := range []bool{false, true} {
 				scenario := imageScenario{counts[0], uint32(counts[1]), delay, shouldRebootOriginals}
 				t.Run(fmt.Sprint(scenario), scenario.checkImagesCatchUp)
+				for _, shouldRebootPeers := range []bool{false, true} {
+					t.Run(fmt.Sprintf("%v quorum, rebooted peers %t", scenario, shouldRebootPeers), func(t *testing.T) {
+						scenario.checkImagesCompleteAQuorum(t, shouldRebootPeers)
+					})
+				}
 			}
 		}
 	}
