@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 const (
@@ -20,7 +22,20 @@ const (
 	undecidedProbeCount = 10
 	// majorityWrongProbability is the chance that wrongClock may hit a node although a minority is wrong already.
 	majorityWrongProbability = 0.05
+	// maxReadingDelay bounds how much the delays of frames widen an uncertain time. No fault delays a frame for longer.
+	maxReadingDelay = faultPhaseDuration + faultAftermath
 )
+
+// timeObserver holds what the checks of the logged times need.
+type timeObserver struct {
+	// exactProcesses has the processes that have logged an exact time.
+	exactProcesses map[*environment.Process]bool
+	// outageEndTime is when the faults no longer keep a starting process from an exact time. It is 0 before they begin.
+	outageEndTime time.Duration
+	// maxTimestampLag is the most by which the lower bound of an uncertain time was behind the true time.
+	// checkUncertainTime limits it.
+	maxTimestampLag time.Duration
+}
 
 // wrongClock can also precede the first start of the cluster.
 var wrongClock = fault{"wrong-clock", (*faultInjector).setWrongClock}
@@ -71,17 +86,26 @@ func (s *simulation) getPermittedOffsets() (minOffset, maxOffset time.Duration) 
 	return minOffsets[minorityCount] - clusterclock.MaxError, maxOffsets[len(maxOffsets)-1-minorityCount] + clusterclock.MaxError
 }
 
+// getExtremeOffsets returns the lowest and the highest offset that any clock has had.
+func (s *simulation) getExtremeOffsets() (minOffset, maxOffset time.Duration) {
+	for _, n := range s.nodes {
+		minOffset, maxOffset = min(minOffset, n.minClockOffset), max(maxOffset, n.maxClockOffset)
+	}
+	return minOffset, maxOffset
+}
+
 // checkProposal checks the bounds of the time that a shard's leader logs. They must contain
 // the true time, unless the clocks that agreed were wrong.
-func (l *ledgerSystem) checkProposal(group replica.GroupID, data []byte) {
+func (l *ledgerSystem) checkProposal(process *environment.Process, group replica.GroupID, data []byte) {
 	if group == replica.TopologyGroupID {
 		return
 	}
 	earliestTime, latestTime := shardserver.PeekTimeBounds(data)
 	lowOffset, highOffset := time.Duration(earliestTime-l.WallTime()), time.Duration(latestTime-l.WallTime())
-	if earliestTime != latestTime {
-		l.counts["entry with an uncertain time"]++
-		l.maxTimestampLag = max(l.maxTimestampLag, -lowOffset)
+	if earliestTime == latestTime {
+		l.times.exactProcesses[process] = true
+	} else {
+		l.checkUncertainTime(process, group, lowOffset, highOffset)
 	}
 	if lowOffset <= clusterclock.MaxError && highOffset >= -clusterclock.MaxError {
 		return
@@ -91,10 +115,28 @@ func (l *ledgerSystem) checkProposal(group replica.GroupID, data []byte) {
 	}
 }
 
+// checkUncertainTime checks that the faults justify the interval from lowOffset to highOffset. Each bound must come from a reading
+// of some clock, except that a dispute may have no upper bound. With correct clocks, only a process that starts in an outage is uncertain.
+func (l *ledgerSystem) checkUncertainTime(process *environment.Process, group replica.GroupID, lowOffset, highOffset time.Duration) {
+	l.counts["entry with an uncertain time"]++
+	minOffset, maxOffset := l.getExtremeOffsets()
+	hasClockFault := minOffset != maxOffset
+	minOffset, maxOffset = minOffset-clusterclock.MaxError-maxReadingDelay, maxOffset+clusterclock.MaxError+maxReadingDelay
+	isOpenDispute := hasClockFault && highOffset == time.Duration(math.MaxInt64-l.WallTime())
+	switch {
+	case lowOffset > highOffset || lowOffset < minOffset || highOffset > maxOffset && !isOpenDispute:
+		l.fail("shard %d logs an interval beyond all clocks: %v to %v from the true time, expected within %v to %v", group, lowOffset, highOffset, minOffset, maxOffset)
+	case !hasClockFault && (l.times.exactProcesses[process] || l.Now() > l.times.outageEndTime):
+		l.fail("shard %d logs an uncertain time without a clock fault or a start in an outage: %v to %v from the true time", group, lowOffset, highOffset)
+	default:
+		l.times.maxTimestampLag = max(l.times.maxTimestampLag, -lowOffset)
+	}
+}
+
 // getTimestampOffsets is getPermittedOffsets for timestamps, which follow the lower bound of an uncertain time.
 func (l *ledgerSystem) getTimestampOffsets() (minOffset, maxOffset time.Duration) {
 	minOffset, maxOffset = l.getPermittedOffsets()
-	return min(minOffset, -l.maxTimestampLag-clusterclock.MaxError), maxOffset
+	return min(minOffset, -l.times.maxTimestampLag-clusterclock.MaxError), maxOffset
 }
 
 // checkTimestamps checks that no response has a timestamp in the future, and no record one outside the run.

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -20,6 +21,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/store"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/traffic"
 )
 
@@ -52,8 +54,7 @@ type ledgerSystem struct {
 	isVerifying    bool
 	// runningScanCount counts the audits and feed reads in progress.
 	runningScanCount int
-	// maxTimestampLag is the most by which the lower bound of an uncertain time was behind the true time.
-	maxTimestampLag time.Duration
+	times            timeObserver
 }
 
 // gateway is the way into one process of a node.
@@ -76,6 +77,7 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
 		},
 		digests:           newDigestObserver(),
+		times:             timeObserver{exactProcesses: map[*environment.Process]bool{}},
 		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
@@ -168,6 +170,7 @@ func (l *ledgerSystem) startClients() {
 		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Subscribe: l.subscribeStream, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
+	l.times.outageEndTime = l.Now() + maxReadingDelay + clusterclock.SampleLifetime
 	l.scheduleClockOperator()
 	if l.DrawChance(0.3) {
 		l.repeatUntilVerification(l.readFeed)

@@ -96,7 +96,7 @@ type observedGroupHandle struct {
 
 func (h observedGroupHandle) Propose(leadership replica.Leadership, data []byte) {
 	if h.process.IsAlive() {
-		h.simulation.system.checkProposal(h.id, data)
+		h.simulation.system.checkProposal(h.process, h.id, data)
 	}
 	h.Group.Propose(leadership, data)
 }

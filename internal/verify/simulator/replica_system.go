@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 // replicaSystem runs replica hosts under counter machines. Its clients write to and read from every
@@ -93,7 +94,7 @@ func (r *replicaSystem) bootstrapGroup(host *replica.Host, group *counterGroup) 
 	})
 }
 
-func (r *replicaSystem) checkProposal(replica.GroupID, []byte) {}
+func (r *replicaSystem) checkProposal(*environment.Process, replica.GroupID, []byte) {}
 
 func (r *replicaSystem) recordCommittedEntry(*node, replica.GroupID, []byte) {}
 

@@ -24,7 +24,7 @@ var requiredCounts = map[Target][]string{
 		"checked notification", "notified fill", "notified takeover", "notification gap",
 		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "probe during a lasting cut", "compared row",
 		"equal digest", "missing digest", "fault damaged balances", "fault damaged digest", "replica closed for its state",
-		"fault wrong-clock", "trigger handoff sent",
+		"fault wrong-clock", "trigger handoff sent", "corrupt machines", "undecided start", "entry with an uncertain time",
 	},
 }
 

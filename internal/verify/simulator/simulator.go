@@ -61,8 +61,8 @@ type system interface {
 	// startNode starts the system in the node's new process, and sets the node's host.
 	startNode(n *node) error
 	startClients()
-	// checkProposal receives each entry that a leader proposes.
-	checkProposal(group replica.GroupID, data []byte)
+	// checkProposal receives each entry that a leader in process proposes.
+	checkProposal(process *environment.Process, group replica.GroupID, data []byte)
 	// recordCommittedEntry receives each entry when the first machine, on n, is given it.
 	recordCommittedEntry(n *node, group replica.GroupID, data []byte)
 	// changeMembership starts a random change of the replicas' placement or leadership.

@@ -342,6 +342,18 @@
   file: internal/cluster/shardserver/time_bounds.go
   original: "earliestTime); latestTime == earliestTime {"
   mutated: "earliestTime); latestTime >= earliestTime {"
+- name: log-a-lower-bound-before-all-clocks
+  expected_violation: "logs an interval beyond all clocks"
+  target: ledger
+  file: internal/cluster/shardserver/time_bounds.go
+  original: "if entry = appendEntryHeader("
+  mutated: "earliestTime -= 3600_000_000_000; if entry = appendEntryHeader("
+- name: log-an-exact-time-as-uncertain
+  expected_violation: "logs an uncertain time without a clock fault"
+  target: ledger
+  file: internal/cluster/shardserver/time_bounds.go
+  original: "if entry = appendEntryHeader("
+  mutated: "earliestTime -= 1_000_000; if entry = appendEntryHeader("
 - name: decide-expiry-by-the-lower-bound
   expected_violation: "earlier in true time"
   test: TestOnlyCommandsThatDependOnAnUncertainExpiryAreRefused
@@ -583,6 +595,13 @@
   file: internal/cluster/shardserver/checkpoint.go
   original: "s.confirmState(func(err error) { done(checkpoint, err) })"
   mutated: "done(checkpoint, nil)"
+- name: snapshot-waits-for-a-quorum-of-digests
+  expected_violation: "the cluster is healthy after the faults"
+  test: TestCopiesWaitForTheOtherReplicas
+  target: ledger
+  file: internal/cluster/shardserver/digest.go
+  original: "status.MatchedIndex >= c.protocolIndex"
+  mutated: "status.ConfirmedIndex >= c.protocolIndex"
 - name: reserved-plan-changes-damaged-account
   test: TestNoActionOrReadUsesADamagedBalance
   file: internal/ledger/economy/account.go
