@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -156,6 +157,7 @@ func (l *ledgerSystem) checkTimestamps() {
 }
 
 // scheduleClockOperator acts as an operator who looks at each node in turn, and accepts a pending step of the clocks.
+// If the time stays uncertain because absent nodes leave no majority of correct clocks, the operator corrects the clocks.
 func (l *ledgerSystem) scheduleClockOperator() {
 	l.Schedule(clockOperatorInterval, func() {
 		if n := l.nodes[int(l.Now()/clockOperatorInterval)%len(l.nodes)]; n.shutDown != nil {
@@ -164,10 +166,40 @@ func (l *ledgerSystem) scheduleClockOperator() {
 				if step := clock.GetStatus().PendingStep; step != 0 && clock.AcceptStep(step) == nil {
 					l.counts["accepted clock step"]++
 				}
+				if l.Now() > l.times.outageEndTime && clock.GetStatus().Uncertainty > 0 && l.isMedianUndetermined() {
+					l.correctClocks()
+				}
 			})
 		}
 		l.scheduleClockOperator()
 	})
+}
+
+// isMedianUndetermined reports whether the topology has a node that never started, because its join got no reply, and the
+// correct clocks are no majority of all nodes.
+func (l *ledgerSystem) isMedianUndetermined() bool {
+	var memberCount, startedCount, correctCount int
+	for _, record := range l.getTopology().Nodes {
+		if record.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			memberCount++
+		}
+	}
+	for _, n := range l.nodes {
+		if l.isMember(n) {
+			if startedCount++; n.ClockOffset() == 0 {
+				correctCount++
+			}
+		}
+	}
+	return startedCount < memberCount && correctCount <= memberCount/2
+}
+
+func (l *ledgerSystem) correctClocks() {
+	l.logger.Warn("correct the clocks")
+	l.counts["operator corrects the clocks"]++
+	for _, n := range l.nodes {
+		n.setClockOffset(0)
+	}
 }
 
 // checkExpireTimes checks that no read shows an order that had expired, in true time, when the read was sent.
