@@ -26,7 +26,7 @@ const (
 	stepVerify
 	// stepCheck compares the records that the latest restore needs with a listing, and then sets the cluster's metric.
 	stepCheck
-	// stepExpire checks the bases that the retention keeps, and then removes the records that they make obsolete.
+	// stepExpire reads, at full speed, the records that planExpiry keeps, and then removes the records that they make obsolete.
 	stepExpire
 	// stepScrubLatest reads a record that the latest restore needs again, and stepScrubEarlier any other.
 	stepScrubLatest
@@ -107,11 +107,14 @@ func isBaseDue(c *catalog, input planInput) bool {
 	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= input.baseInterval
 }
 
-// planExpiry returns the bases that must be intact for obsoleteNames to be removed, or nil if nothing is obsolete.
+// planExpiry returns the records that must be read and intact for obsoleteNames to be removed, or nil if nothing is obsolete.
 //
 // Two bases are kept at least: the newest verified one, and the newest before it that is not after the start of the retention period.
 // Unusable bases between them are obsolete once the later one is that old. If a base has failed, a damaged one is obsolete at
 // once, since it may be what leaves no space.
+//
+// kept also has the runs after each of the two. An unusable one postpones the removal until later bases replace it, or until a
+// base fails. The obsolete bases cannot restore a time after that run either.
 func planExpiry(c *catalog, input planInput) (kept []record, obsoleteNames []string) {
 	newestIndex, oldestTime := findLastIndex(c.Bases, record.isVerified), input.clusterTime-int64(input.retention)
 	if input.retention == 0 || newestIndex < 0 {
@@ -119,16 +122,17 @@ func planExpiry(c *catalog, input planInput) (kept []record, obsoleteNames []str
 	}
 	isExpired := func(base record) bool { return base.EndTime != 0 && base.EndTime <= oldestTime }
 	oldestIndex := findLastIndex(c.Bases[:newestIndex], func(base record) bool { return isExpired(base) && (base.isUsable() || base.State == stateCold) })
-	kept = []record{c.Bases[newestIndex]}
+	kept = append([]record{c.Bases[newestIndex]}, c.listRunsAfter(newestIndex)...)
 	var oldestPosition position
 	if oldestIndex >= 0 {
-		if oldestPosition = c.Bases[oldestIndex].First; c.Bases[oldestIndex].State != stateCold {
-			kept = append(kept, c.Bases[oldestIndex])
-		}
+		oldestPosition = c.Bases[oldestIndex].First
+		kept = append(append(kept, c.Bases[oldestIndex]), c.listRunsAfter(oldestIndex)...)
+	}
+	if !input.hasUploadFailed && slices.ContainsFunc(kept, record.isLost) {
+		return nil, nil
 	}
 	for index, base := range c.Bases {
-		isUnusable := base.State == stateDamaged || base.State == stateUnreadable
-		isBetween := oldestIndex >= 0 && index < newestIndex && isUnusable && isExpired(kept[0])
+		isBetween := oldestIndex >= 0 && index < newestIndex && base.isLost() && isExpired(kept[0])
 		if index < oldestIndex || isBetween || base.State == stateDamaged && input.hasUploadFailed {
 			obsoleteNames = append(obsoleteNames, base.BaseID)
 		}
@@ -139,7 +143,22 @@ func planExpiry(c *catalog, input planInput) (kept []record, obsoleteNames []str
 	if len(obsoleteNames) == 0 {
 		return nil, nil
 	}
-	return kept, obsoleteNames
+	return slices.DeleteFunc(kept, record.isLost), obsoleteNames
+}
+
+// isLost reports whether the last verification has found an object of the record damaged or unreadable.
+func (r record) isLost() bool { return r.State == stateDamaged || r.State == stateUnreadable }
+
+// listRunsAfter returns the runs from the base at baseIndex to the next verified one, or to the end if there is none.
+func (c *catalog) listRunsAfter(baseIndex int) (runs []record) {
+	laterBases := c.Bases[baseIndex+1:]
+	nextIndex := slices.IndexFunc(laterBases, record.isVerified)
+	for _, run := range c.Runs {
+		if c.Bases[baseIndex].First.isBefore(run.Last) && (nextIndex < 0 || !laterBases[nextIndex].First.isBefore(run.First)) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
 
 func findLastIndex(records []record, isMatch func(record) bool) int {

@@ -102,8 +102,14 @@ func getTimeRange(cuts []*meridianv1.ShardCut) (earliest, latest int64) {
 	return earliest, latest
 }
 
+// unlistedSizeBytes is the size of an object that the catalog has and a listing lacks.
+const unlistedSizeBytes = -1
+
 func (r repository) readObject(object archive.Object) ([]byte, error) {
-	if object.SizeBytes == 0 {
+	switch object.SizeBytes {
+	case unlistedSizeBytes:
+		return nil, newMissingObjectError(object.Name)
+	case 0:
 		// A bucket refuses an empty range.
 		return nil, nil
 	}

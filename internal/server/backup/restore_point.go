@@ -33,7 +33,8 @@ type RestorePoint struct {
 	Warnings []error
 
 	repository repository
-	// catalog is empty if the location has none. A restore verifies what it reads, so it does not use the recorded states.
+	// catalog says which objects must exist, and is empty if the location has none. A restore verifies what it reads, so it
+	// also tries a record that is not usable.
 	catalog   *catalog
 	untilTime int64
 	replayPlan
@@ -53,7 +54,7 @@ type replayPlan struct {
 	completeCount int
 	// latestTime is the time up to which the plan has every action.
 	latestTime int64
-	// hasLaterChain is true if the location has increments after those of the base's chain.
+	// hasLaterChain is true if the listing or the catalog has a later chain than the base's.
 	hasLaterChain bool
 	// tailError is that of the first unusable increment after latestTime, or nil.
 	tailError error
@@ -84,6 +85,9 @@ func findRestorePointIn(ctx context.Context, store archive.Store, untilTime int6
 	if point.catalog, err = point.repository.readNewestCatalog(ClusterIdentity{}); err != nil {
 		return nil, err
 	}
+	if point.catalog.getVersion() > 0 && point.catalog.FormatVersion == 0 {
+		point.Warnings = append(point.Warnings, errors.New("no version of the catalog is usable, so a loss of the newest objects cannot be detected: check the time of the cut"))
+	}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
 	}
@@ -98,9 +102,21 @@ func (p *RestorePoint) skipBase(source *base, err error) {
 	}
 }
 
+// listExpectedBases returns the listed manifests and those that only the catalog has, oldest first. A read of the latter fails.
+func (p *RestorePoint) listExpectedBases() ([]archive.Object, error) {
+	objects, err := p.repository.listBases()
+	for _, recorded := range p.catalog.Bases {
+		name := base{id: recorded.BaseID}.getManifestName()
+		if index, isListed := searchObjects(objects, name); !isListed && !recorded.isUnfinished() {
+			objects = slices.Insert(objects, index, archive.Object{Name: name, SizeBytes: unlistedSizeBytes})
+		}
+	}
+	return objects, err
+}
+
 // selectPlan takes the newest usable base up to untilTime.
 func (p *RestorePoint) selectPlan() error {
-	objects, err := p.repository.listBases()
+	objects, err := p.listExpectedBases()
 	if err != nil {
 		return err
 	}
@@ -181,7 +197,7 @@ func (p *RestorePoint) verifyPlan(nextTime int64, skipped *base) error {
 
 // planReplay returns source with the later increments of its chain.
 func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
-	plan = replayPlan{base: source, latestTime: source.getTime()}
+	plan = replayPlan{base: source, latestTime: source.getTime(), hasLaterChain: p.catalog.getHighestPosition().chain > source.position.chain}
 	if plan.increments, err = p.repository.listIncrements(source.position.getNext()); err != nil {
 		return plan, err
 	}
@@ -193,7 +209,7 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 		// Only the catalog shows that the last increments are lost. The read of this object fails.
 		last := p.catalog.Runs[index].Last
 		if count := len(plan.increments); source.position.isBefore(last) && (count == 0 || plan.increments[count-1].Name < last.getIncrementName()) {
-			plan.increments = append(plan.increments, archive.Object{Name: last.getIncrementName(), SizeBytes: 1})
+			plan.increments = append(plan.increments, archive.Object{Name: last.getIncrementName(), SizeBytes: unlistedSizeBytes})
 		}
 	}
 	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime

@@ -242,7 +242,11 @@ func TestFailedListingIsRepeatedUnlessItIsRefused(t *testing.T) {
 
 func TestObjectWhoseReadsStallIsUnreadable(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
-		store := s.newClient(func(operation, string) error {
+		s.addChain()
+		store := s.newClient(func(_ operation, name string) error {
+			if name != "object" {
+				return nil
+			}
 			time.Sleep(retryTimeout + time.Second)
 			return os.ErrDeadlineExceeded
 		})

@@ -21,14 +21,15 @@ import (
 )
 
 // errUnreadable is an errUnusable that may be temporary.
-var errUnreadable = unusableError{errors.New("the object is damaged, or the store is down")}
+var errUnreadable = unusableError{errors.New("the object is unreadable, although the store can read others")}
 
 // readRetryingStore repeats a failed read for retryTimeout, and then returns errUnreadable. A store that verifies its own
 // checksums, or has lost an object's content, fails each read of it with the errors of an outage.
 type readRetryingStore struct {
 	archive.Store
 	ctx context.Context
-	// verifyStore, if set, tells those apart. A read that fails while it fails too is not repeated, and is not errUnreadable.
+	// verifyStore tells those apart for a writer. A read that fails while it fails too is not repeated, and is not errUnreadable.
+	// If it is nil, canReadOtherObject does so, and a read is also repeated during an outage.
 	verifyStore func() error
 	// failureTime is that of the first failure since the last answer, or nil. The timeout of a read counts from it, so that
 	// consecutive unreadable objects take one timeout together.
@@ -101,6 +102,7 @@ func (s retryingStore) retryListing(list func() ([]archive.Object, error)) (obje
 // ReadObject implements archive.Store.
 func (s *readRetryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
 	var deadline time.Time
+	isOutage := false
 	for isLast := false; ; {
 		content, err := s.readResuming(name, offset, length)
 		isRefused := isColdStorageError(err) || s.verifyStore == nil && errors.Is(err, fs.ErrPermission)
@@ -110,21 +112,48 @@ func (s *readRetryingStore) ReadObject(name string, offset, length int64, output
 			}
 			return err
 		}
-		if isLast && (s.verifyStore != nil || !isConfigurationError(err)) {
-			return fmt.Errorf("%w: reads have failed for %v: %w", errUnreadable, retryTimeout, err)
-		} else if isLast {
+		switch {
+		case isLast && s.verifyStore == nil && isConfigurationError(err):
 			return err
+		case isLast && isOutage:
+			return fmt.Errorf("the store is unavailable; repeat the command once it has recovered: reads have failed for %v: %w", retryTimeout, err)
+		case isLast:
+			return fmt.Errorf("%w: reads have failed for %v: %w", errUnreadable, retryTimeout, err)
 		}
 		now, isFirst := time.Now(), deadline.IsZero()
 		if isFirst {
 			s.failureTime.CompareAndSwap(nil, &now)
 			deadline = cmp.Or(s.failureTime.Load(), &now).Add(retryTimeout)
 		}
-		isLast = !now.Before(deadline)
-		if (isFirst || isLast) && s.verifyStore != nil && s.verifyStore() != nil || !isLast && sleepFor(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
+		if isLast = !now.Before(deadline); (isFirst || isLast) && !isOutage {
+			if s.verifyStore != nil && s.verifyStore() != nil {
+				return err
+			}
+			isOutage = s.verifyStore == nil && !s.canReadOtherObject(name)
+		}
+		if !isLast && sleepFor(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
 			return err
 		}
 	}
+}
+
+// canReadOtherObject reports whether the store returns a byte of the oldest or newest object of a directory, other than failedName.
+func (s *readRetryingStore) canReadOtherObject(failedName string) bool {
+	// The longest listing is the last.
+	for _, directory := range []string{catalogDirectory, baseDirectory, basePartDirectory, incrementDirectory} {
+		objects, err := s.ListObjects(directory, "")
+		if err != nil {
+			return false
+		}
+		objects = slices.DeleteFunc(objects, func(object archive.Object) bool { return object.Name == failedName || object.SizeBytes == 0 })
+		if len(objects) > 2 {
+			objects = slices.Delete(objects, 1, len(objects)-1)
+		}
+		if slices.ContainsFunc(objects, func(object archive.Object) bool { return s.Store.ReadObject(object.Name, 0, 1, io.Discard) == nil }) {
+			return true
+		}
+	}
+	return false
 }
 
 // readResuming resumes an aborted transfer while that makes progress, so that an unreliable link does not make a large object unreadable.

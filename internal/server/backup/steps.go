@@ -94,10 +94,10 @@ func (r *stepRunner) prepareWork(ctx context.Context, next step) stepWork {
 		})
 	}
 	return r.prepareVerification(next, func() {
-		// A scrub may have found damage in a kept base meanwhile.
+		// A scrub may have found damage in a kept record meanwhile.
 		isIntact := !slices.ContainsFunc(next.records, func(kept record) bool {
 			current := r.writer.catalog.findRecord(kept.getName())
-			return current == nil || !current.isVerified()
+			return current == nil || !current.isUsable() && current.State != kept.State
 		})
 		if isIntact && len(next.obsoleteNames) > 0 {
 			r.removeRecords(next.obsoleteNames...)
@@ -110,10 +110,11 @@ func (r *stepRunner) removeRecords(names ...string) {
 	r.writer.commitTime, r.hasGarbage = time.Time{}, true
 }
 
-// prepareVerification calls onIntact if the step finds no damage.
+// prepareVerification calls onIntact if the step finds no damage. Cold storage is none for a record that was known to be cold.
 func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 	return func(ctx context.Context) (func(), error) {
 		v := verifier{repository: r.writer.newReadRepository(ctx), clusterID: r.writer.cluster.ClusterID, concurrency: concurrentRequestCount}
+		v.readsAll = next.kind == stepExpire
 		if next.kind == stepScrubLatest || next.kind == stepScrubEarlier {
 			const scrubKindCount = 2
 			v.readsAll, v.concurrency, v.store = true, 1, pacedStore{v.store, ctx, max(1, r.ScrubBytesPerSecond/scrubKindCount)}
@@ -125,7 +126,10 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 			if next.kind == stepResolve && verified.State == stateDamaged {
 				report = func() { r.removeRecords(verified.BaseID) }
 			}
-			reports, isIntact = append(reports, report), isIntact && damage == nil
+			isStillCold := verified.State == stateCold && slices.ContainsFunc(next.records, func(planned record) bool {
+				return planned.State == stateCold && planned.getName() == verified.getName()
+			})
+			reports, isIntact = append(reports, report), isIntact && (damage == nil || isStillCold)
 		})
 		return func() {
 			for _, report := range reports {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
@@ -27,12 +28,17 @@ type verifier struct {
 // verifyRecords passes each of records to report, with its new state, and with the damage that it has found or nil.
 // It returns at the first error that says nothing about a record, such as that of an outage.
 func (v verifier) verifyRecords(ctx context.Context, records []record, report func(verified record, damage error)) error {
+	increments, err := v.listRuns(records)
+	if err != nil {
+		return fmt.Errorf("list the increments: %w", err)
+	}
 	for _, verified := range records {
-		readsContent, verify := v.readsAll || !verified.isVerified(), v.verifyRun
+		readsContent := v.readsAll || !verified.isVerified()
 		if verified.BaseID != "" {
-			verify = v.verifyBase
+			err = v.verifyBase(ctx, &verified, readsContent)
+		} else {
+			err = v.verifyRun(ctx, &verified, increments, readsContent)
 		}
-		err := verify(ctx, &verified, readsContent)
 		switch {
 		case err == nil && !readsContent:
 			// A read of the content may have found damage meanwhile, which a listing cannot refute.
@@ -85,9 +91,9 @@ func (v verifier) verifyBase(ctx context.Context, expected *record, readsContent
 	return err
 }
 
-// verifyRun completes a record without a checksum.
-func (v verifier) verifyRun(ctx context.Context, expected *record, readsContent bool) error {
-	objects, err := v.listRun(*expected)
+// verifyRun completes a record without a checksum. listed is the result of listRuns.
+func (v verifier) verifyRun(ctx context.Context, expected *record, listed []archive.Object, readsContent bool) error {
+	objects, err := selectRunObjects(*expected, listed)
 	if err != nil {
 		return err
 	}
@@ -117,22 +123,34 @@ func (v verifier) verifyRun(ctx context.Context, expected *record, readsContent 
 	return nil
 }
 
-// listRun returns the objects of run, or errUnusable if one is missing.
-func (r repository) listRun(run record) (objects []archive.Object, _ error) {
-	prefix := run.First.getIncrementName()
-	listed, err := r.store.ListObjectsWithPrefix(prefix[:len(prefix)-len(fmt.Sprint(maxRunLength-1))])
-	if err != nil {
-		return nil, err
+// listRuns returns one listing with the increments of all runs among records. Each listing of a directory reads all its entries.
+func (r repository) listRuns(records []record) ([]archive.Object, error) {
+	runs := slices.DeleteFunc(slices.Clone(records), func(other record) bool { return other.BaseID != "" })
+	switch len(runs) {
+	case 0:
+		return nil, nil
+	case 1:
+		name := runs[0].First.getIncrementName()
+		return r.store.ListObjectsWithPrefix(name[:len(name)-len(fmt.Sprint(maxRunLength-1))])
 	}
+	return r.listIncrements(slices.MinFunc(runs, func(left, right record) int { return strings.Compare(left.getName(), right.getName()) }).First)
+}
+
+// selectRunObjects returns the objects of run, or errUnusable if listed lacks one.
+func selectRunObjects(run record, listed []archive.Object) (objects []archive.Object, _ error) {
 	for at := run.First; !run.Last.isBefore(at); at = at.getNext() {
 		name := at.getIncrementName()
-		index := slices.IndexFunc(listed, func(object archive.Object) bool { return object.Name == name })
-		if index < 0 {
+		index, isListed := searchObjects(listed, name)
+		if !isListed {
 			return nil, newMissingObjectError(name)
 		}
-		objects, listed = append(objects, listed[index]), listed[index:]
+		objects = append(objects, listed[index])
 	}
 	return objects, nil
+}
+
+func searchObjects(listed []archive.Object, name string) (index int, isListed bool) {
+	return slices.BinarySearchFunc(listed, name, func(object archive.Object, name string) int { return strings.Compare(object.Name, name) })
 }
 
 func (v verifier) describeIncrement(object archive.Object) (record, error) {
