@@ -22,7 +22,7 @@ quota, and a restore that waited 30 s for each manifest that it did not need. Ev
 | A catalog version for each increment | Every 30 s, and at a change of state. The next writer finds the tail in a listing, and verifies it. | It doubles the writes, and a failure of the catalog would stop the increments. |
 | Two commands | The later one takes over at once. A standby waits for 5 s of silence, doubled at each takeover. | A lease delays each restart after a crash. Ending the earlier command breaks deployments that run two. |
 | Locations of earlier releases | The same code that rebuilds a lost catalog: listed objects are recorded as unverified. | A separate conversion. |
-| The restore | It uses the catalog's times and last increment, and otherwise the listing and the objects' own digests. | Trusting the states would make a restore depend on one more object. |
+| The restore | It uses the catalog's bases, times and last increment, and otherwise the listing and the objects' own digests. | Trusting the states would make a restore depend on one more object. |
 | Credentials at the cut | A listing before the cut, and the creation time for the others. | The earlier listing alone loses a credential that is created just before the cut. |
 
 ## Incremental bases
@@ -38,7 +38,7 @@ states need no change. `verifyParts` and `partReader` are the two functions that
 - `bench peak --scale 0.03 --with-continuous-backup` had a `max_loss_seconds` of 1.10 before and 1.13 after, in one run each on a busy machine, with a directory. The full rate was not measured.
 - The package grew from 4,598 to about 5,400 lines. The expectation that it would shrink was wrong: about 1,000 lines of inference went, but the epoch, the scrub and `backup verify` are new.
 - A running writer no longer writes a lost increment again. It takes a new base, and the times in between are lost.
-- A restore no longer tells an unreadable object from an outage. It never gives another result for that: it uses an earlier base of the chain, or fails and names both causes.
+- Each deletion by the retention reads two bases and up to two base intervals of increments at full speed. That was not measured.
 
 ## Failures
 
@@ -49,5 +49,14 @@ A new writer at first removed its predecessor's running base at once. If that ma
 that only it could restore. `TestFollowersStartTogetherOnAnEmptyLocation` failed for that in 1 of 10 runs. Such a base is now *abandoned*, and is verified or removed after 30 s.
 
 The first planner deleted a damaged base to make space, and then took no new one, because the base before it was young enough. A failed base now stays due.
+
+Independent tests found four more faults:
+
+- The retention checked its kept bases by a listing, and trusted the scrub for their content. With changed or unreadable parts in the two newest, it deleted the only intact ones. It now reads
+  both, each with the increments up to the next base. Reading all retained increments was not built: at 1 TB a day, a week is 7 TB every 6 hours. An unusable increment postpones the deletion only until a
+  base fails, or a full location would never get the base that repairs it. The deleted bases need that increment too.
+- The restore took its bases from the listing. When the manifest of the last chain was lost, it restored the end of the chain before, with status 0. It now expects each base of the catalog.
+- The restore took an outage that began midway for damage, and recommended an earlier `--until`. It cannot write a control object, so it reads one byte of the oldest and newest object of each directory.
+- Each run had its own listing, and each listing of a directory reads all its entries. With 604,800 increments the last check exceeded its 10 s. A verification now lists once.
 
 **Tests.** `simulation_test.go` runs whole commands against a store in memory, in simulated time. See `TestPausedWriterDamagesNothing`, `TestSuccessMeansRestorableUnderRandomFaults` and `TestRetentionPlan`.

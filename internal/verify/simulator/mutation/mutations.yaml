@@ -566,6 +566,21 @@
   file: internal/server/backup/steps.go
   original: "if err := r.verifyEpoch(c); err != nil {"
   mutated: "if err := error(nil); err != nil {"
+- name: retention-only-lists
+  test: TestRetentionKeepsTheOnlyIntactBases
+  file: internal/server/backup/steps.go
+  original: "v.readsAll = next.kind == stepExpire"
+  mutated: "v.readsAll = false"
+- name: retention-ignores-unusable-increments
+  test: TestRetentionReadsTheIncrementsAfterTheBasesThatItKeeps
+  file: internal/server/backup/planner.go
+  original: "!input.hasUploadFailed && slices.ContainsFunc(kept, record.isLost)"
+  mutated: "false"
+- name: restore-ignores-unlisted-bases
+  test: TestRestoreNamesALostChainThatTheCatalogLists
+  file: internal/server/backup/restore_point.go
+  original: "objects, err := p.listExpectedBases()"
+  mutated: "objects, err := p.repository.listBases()"
 - name: retention-counts-a-damaged-base
   test: TestRetentionPlan
   file: internal/server/backup/planner.go
