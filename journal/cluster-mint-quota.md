@@ -28,6 +28,13 @@ It also turned every failure of the request into code 200, which hid a revoked c
 In simulated time, with 12 nodes and 60,000 mints of one unit over 10 minutes, at 86% of the quota: none was refused, 12 waited (each node's first), and the nodes sent 740 requests.
 Forty runs of 20 minutes with restarts, and with lost and delayed requests, had no minute above the quota. The cost at the game's full rate was not measured: the benchmark's credential has no quota.
 
+## What an independent tester (a model) found
+
+- The SDK's retries of one mint of a tenth of the quota used it up during a shard's outage of 10 s. A node now remembers the actions whose mint exceeds its reserve, at most 256 for each unit, and
+  only renews their charge. Remembering every mint would take about 100 MB on each of 12 nodes at 600,000 actions/s, by estimate.
+- Two mints of 995 under a quota of 1,000 committed 40 s apart, after a link had held the first for 20 s. The quota counts admissions, as it did before, and the docs now say so. A deadline
+  in each minting command would close that, but would make those commands depend on the cluster's time. It was not built.
+
 ## Cost
 
 - A mint under a quota now depends on one more shard, after 30 to 60 s without it or when the share is used up.

@@ -6,17 +6,16 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
-// submitWithinQuota submits the call of compiled once the node has leased enough of the quota for mints.
-func (e *exchange) submitWithinQuota(call routing.Call, compiled *command.Command, mints quotashare.Amounts) {
+// submitWithinQuota submits the call of compiled once the node has leased enough of the quota for mint.
+func (e *exchange) submitWithinQuota(call routing.Call, compiled *command.Command, mint quota.Mint) {
 	call.Payload = compiled.Append(nil)
 	lookup, lookupPayload := newQuotaLookup(call.Sink, compiled)
 	hasMoveLimit := compiled.HasMoveLimit
-	e.gateway.quotas.AwaitCharge(e.credential, mints, func(result quota.Result) {
+	e.gateway.quotas.AwaitCharge(e.credential, mint, func(result quota.Result) {
 		switch failure := result.Failure; {
 		case result.Status != routing.StatusAnswered:
 			call.Sink.DeliverReply(call.Token, result.Status, nil)

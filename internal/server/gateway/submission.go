@@ -245,10 +245,10 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		}
 	}
 	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, economy.MayMoveItems(compiled)
-	mints := quota.SumMints(credential, compiled)
-	mintCharge, isCharged := s.gateway.quotas.TryCharge(credential, mints)
+	mint := quota.DescribeMint(credential, compiled)
+	mintCharge, isCharged := s.gateway.quotas.TryCharge(credential, mint)
 	if !isCharged {
-		s.exchange.submitWithinQuota(call, compiled, mints)
+		s.exchange.submitWithinQuota(call, compiled, mint)
 		return nil
 	}
 	offset := len(s.payloads)

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ const (
 )
 
 type waiter struct {
-	amounts quotashare.Amounts
-	done    func(Result)
+	Mint
+	done func(Result)
 	// isRequested is set once a request for a share includes amounts.
 	isRequested bool
 }
@@ -34,6 +35,8 @@ type account struct {
 	credential     *meridianv1.Credential
 	quota, reserve quotashare.Amounts
 	waiters        []waiter
+	// largeCharges has the charges above the reserve, so that the retries of one large mint do not use up the quota.
+	largeCharges map[Mint]Charge
 
 	// share is at most what the shard counts for this holder, whatever has become of the requests. It is valid until leaseEndTime.
 	share                     quotashare.Amounts
@@ -50,17 +53,27 @@ func newAccount(table *Table, credential *meridianv1.Credential) *account {
 	quota := quotashare.Amounts{uint64(credential.MoneyQuota), uint64(credential.ItemQuota)}
 	a := &account{
 		table: table, credential: credential, quota: quota, reserve: quotashare.Amounts{quota[0] / reserveDivisor, quota[1] / reserveDivisor},
-		request: quotashare.Request{Holder: table.runtime.Random(), Quota: quota},
+		largeCharges: map[Mint]Charge{}, request: quotashare.Request{Holder: table.runtime.Random(), Quota: quota},
 	}
 	a.startTimer(minTimerDelay)
 	return a
 }
 
-func (a *account) tryCharge(amounts quotashare.Amounts, now time.Duration) (Charge, bool) {
-	if a.expireCharges(now); now >= a.leaseEndTime || a.sum.Add(amounts).Exceeds(a.share) {
+func (a *account) tryCharge(mint Mint, now time.Duration) (Charge, bool) {
+	if a.expireCharges(now); now >= a.leaseEndTime {
 		return Charge{}, false
 	}
-	return a.addCharge(amounts, now), true
+	if !mint.amounts.Exceeds(a.reserve) {
+		return a.addChargeWithin(a.share, mint.amounts, now)
+	}
+	charge, isCharged := a.renewCharge(a.largeCharges[mint], now)
+	if !isCharged {
+		charge, isCharged = a.addChargeWithin(a.share, mint.amounts, now)
+	}
+	if isCharged {
+		a.largeCharges[mint] = charge
+	}
+	return charge, isCharged
 }
 
 func (a *account) isShareLow() bool {
@@ -86,6 +99,7 @@ func (a *account) runTimer(now time.Duration) []func() {
 		}
 		return []func(){a.sendRequest(quotashare.Amounts{}, now)}
 	}
+	maps.DeleteFunc(a.largeCharges, func(_ Mint, charge Charge) bool { return charge.expiryTime <= now })
 	dueTime := now
 	if len(a.charges) > 0 {
 		dueTime = min(a.renewalTime, a.charges[0].expiryTime)
@@ -101,7 +115,7 @@ func (a *account) update(now time.Duration) (effects []func()) {
 	}
 	a.expireCharges(now)
 	a.waiters = slices.DeleteFunc(a.waiters, func(w waiter) bool {
-		charge, isCharged := a.tryCharge(w.amounts, now)
+		charge, isCharged := a.tryCharge(w.Mint, now)
 		var failure *meridianv1.Error
 		switch {
 		case isCharged:

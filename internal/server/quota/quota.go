@@ -47,8 +47,19 @@ func (t *Table) Close() {
 	}
 }
 
-// SumMints returns what compiled mints of the units that credential has a quota for.
-func SumMints(credential *meridianv1.Credential, compiled *command.Command) (sum quotashare.Amounts) {
+// Mint identifies an action, which commits at most once, and holds what it mints.
+type Mint struct {
+	actor, fingerprint uint64
+	requestID          command.RequestID
+	amounts            quotashare.Amounts
+}
+
+// DescribeMint counts only the units that credential has a quota for.
+func DescribeMint(credential *meridianv1.Credential, compiled *command.Command) Mint {
+	return Mint{compiled.Actor, compiled.Fingerprint, compiled.RequestID, sumMints(credential, compiled)}
+}
+
+func sumMints(credential *meridianv1.Credential, compiled *command.Command) (sum quotashare.Amounts) {
 	limitsMoney, limitsItems := credential.MoneyQuota != 0 || credential.ForbidMoneyMints, credential.ItemQuota != 0 || credential.ForbidItemMints
 	if !limitsMoney && !limitsItems {
 		return sum
@@ -70,10 +81,9 @@ func SumMints(credential *meridianv1.Credential, compiled *command.Command) (sum
 	return sum
 }
 
-// TryCharge counts amounts against the node's share of the quota of credential, if the share has room. Every attempt of an
-// action counts, whatever its result.
-func (t *Table) TryCharge(credential *meridianv1.Credential, amounts quotashare.Amounts) (charge Charge, isCharged bool) {
-	if amounts == (quotashare.Amounts{}) {
+// TryCharge counts mint against the node's share of the quota of credential, if the share has room. It counts whatever its result.
+func (t *Table) TryCharge(credential *meridianv1.Credential, mint Mint) (charge Charge, isCharged bool) {
+	if mint.amounts == (quotashare.Amounts{}) {
 		return Charge{}, true
 	}
 	t.mutex.Lock()
@@ -82,14 +92,14 @@ func (t *Table) TryCharge(credential *meridianv1.Credential, amounts quotashare.
 	if a == nil {
 		return Charge{}, false
 	}
-	if charge, isCharged = a.tryCharge(amounts, t.runtime.MonotonicTime()); isCharged && a.isShareLow() {
+	if charge, isCharged = a.tryCharge(mint, t.runtime.MonotonicTime()); isCharged && a.isShareLow() {
 		a.scheduleUpdate()
 	}
 	return charge, isCharged
 }
 
 // AwaitCharge is TryCharge after a request for a larger share. It calls done once, on another goroutine. done must not block.
-func (t *Table) AwaitCharge(credential *meridianv1.Credential, amounts quotashare.Amounts, done func(Result)) {
+func (t *Table) AwaitCharge(credential *meridianv1.Credential, mint Mint, done func(Result)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queue == nil {
@@ -100,7 +110,7 @@ func (t *Table) AwaitCharge(credential *meridianv1.Credential, amounts quotashar
 		a = newAccount(t, credential)
 		t.accounts[credential.Id] = a
 	}
-	a.waiters = append(a.waiters, waiter{amounts: amounts, done: done})
+	a.waiters = append(a.waiters, waiter{Mint: mint, done: done})
 	a.scheduleUpdate()
 }
 

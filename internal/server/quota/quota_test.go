@@ -34,6 +34,7 @@ type testCluster struct {
 	// codeCounts has the results of the mints that waited.
 	codeCounts   map[meridianv1.Code]int
 	requestCount int
+	fingerprint  uint64
 }
 
 func newTestCluster(t *testing.T, seed uint64, quota int64, nodeCount int) *testCluster {
@@ -72,16 +73,23 @@ func (c *testCluster) Submit(calls []routing.Call) {
 }
 
 func (c *testCluster) sendMint(nodeIndex int, operationType command.OperationType, amounts ...int64) {
-	compiled, table := &command.Command{}, c.tables[nodeIndex]
+	c.fingerprint++
+	c.repeatMint(nodeIndex, operationType, amounts...)
+}
+
+// repeatMint sends the action of the last sendMint again.
+func (c *testCluster) repeatMint(nodeIndex int, operationType command.OperationType, amounts ...int64) {
+	compiled, table := &command.Command{Fingerprint: c.fingerprint}, c.tables[nodeIndex]
 	for _, amount := range amounts {
 		compiled.Operations = append(compiled.Operations, command.Operation{Type: operationType, Amount: amount})
 	}
-	sum := SumMints(c.credential, compiled)
-	if _, isCharged := table.TryCharge(c.credential, sum); isCharged {
+	action := DescribeMint(c.credential, compiled)
+	sum := action.amounts
+	if _, isCharged := table.TryCharge(c.credential, action); isCharged {
 		c.mints = append(c.mints, mint{c.Now(), sum[0] + sum[1]})
 		return
 	}
-	table.AwaitCharge(c.credential, sum, func(result Result) {
+	table.AwaitCharge(c.credential, action, func(result Result) {
 		if result.Status != routing.StatusAnswered {
 			c.codeCounts[meridianv1.Code_CODE_UNAVAILABLE]++
 		} else if c.codeCounts[result.Failure.GetCode()]++; result.Failure == nil {
@@ -160,6 +168,23 @@ func TestMintsBelowTheQuotaSeldomWaitAndAreNeverRefused(t *testing.T) {
 	c.sendMint(0, command.OperationMintMoney, quota)
 	if c.RunFor(time.Second); len(c.mints) != mintCount+1 {
 		t.Error("the idle nodes did not release their shares")
+	}
+}
+
+func TestRetriesOfALargeMintCountOnceAndFromTheLatest(t *testing.T) {
+	const quota, attemptCount = 1000, 100
+	c := newTestCluster(t, 1, quota, 1)
+	for range attemptCount {
+		c.repeatMint(0, command.OperationMintMoney, 100)
+		c.RunFor(time.Second)
+	}
+	c.RunFor(55 * time.Second)
+	for _, amount := range []int64{901, 900} {
+		c.sendMint(0, command.OperationMintMoney, amount)
+		c.RunFor(time.Second)
+	}
+	if len(c.mints) != attemptCount+1 || c.mints[attemptCount].amount != 900 {
+		t.Errorf("mints %v passed, expected every attempt and then only the 900", c.mints)
 	}
 }
 

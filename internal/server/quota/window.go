@@ -31,20 +31,28 @@ func (w *window) addCharge(amounts quotashare.Amounts, now time.Duration) Charge
 	return Charge{amounts, expiryTime}
 }
 
+// addChargeWithin adds nothing if the sum would exceed limit.
+func (w *window) addChargeWithin(limit, amounts quotashare.Amounts, now time.Duration) (Charge, bool) {
+	if w.sum.Add(amounts).Exceeds(limit) {
+		return Charge{}, false
+	}
+	return w.addCharge(amounts, now), true
+}
+
 func (w *window) expireCharges(now time.Duration) {
 	for ; len(w.charges) > 0 && w.charges[0].expiryTime <= now; w.charges = w.charges[1:] {
 		w.sum = w.sum.Subtract(w.charges[0].amounts)
 	}
 }
 
-// renewCharge makes charge count from now, unless it has expired.
-func (w *window) renewCharge(charge Charge, now time.Duration) {
+// renewCharge makes charge count from now, unless it has expired or another attempt has renewed it.
+func (w *window) renewCharge(charge Charge, now time.Duration) (renewed Charge, isRenewed bool) {
 	w.expireCharges(now)
 	for index := range w.charges {
-		if previous := &w.charges[index]; previous.expiryTime == charge.expiryTime {
+		if previous := &w.charges[index]; previous.expiryTime == charge.expiryTime && !charge.amounts.Exceeds(previous.amounts) {
 			previous.amounts, w.sum = previous.amounts.Subtract(charge.amounts), w.sum.Subtract(charge.amounts)
-			w.addCharge(charge.amounts, now)
-			return
+			return w.addCharge(charge.amounts, now), true
 		}
 	}
+	return Charge{}, false
 }
