@@ -219,9 +219,14 @@ func (c *Clock) computeMedian(now time.Duration) interval {
 			clockCount++
 		}
 	}
-	if reduced := boundMedian(samples, clockCount); !reduced.hasLowerBound() {
+	reduced, delay := boundMedian(samples, clockCount), SampleLifetime
+	if !reduced.isNarrow() {
+		// publishBounds withholds an interval for the rest of SampleLifetime.
+		delay -= StartDelay
+	}
+	if !reduced.hasLowerBound() {
 		c.minorityTime = now
-	} else if now-c.minorityTime >= SampleLifetime {
+	} else if now-c.minorityTime >= delay {
 		return reduced
 	}
 	return bounds

@@ -212,8 +212,23 @@ func TestStartIgnoresSilentNodesWithoutReplicas(t *testing.T) {
 	c := newTestCluster(t, 1, 7)
 	c.membership.HasReplica = func(node platform.NodeID) bool { return node <= 3 }
 	c.startNodes(0, 3)
-	c.runChecked(SampleLifetime+time.Second, 0, 20*time.Millisecond)
+	c.RunFor(SampleLifetime - pollInterval/10)
+	c.checkKnown(false)
+	c.runChecked(time.Second, 0, 20*time.Millisecond)
 	c.checkKnown(true)
+}
+
+// StartDelay is part of the wait for the silent nodes, and does not follow it.
+func TestUndecidedStartWaitsOnceForSilentNodesWithoutReplicas(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	c.membership.HasReplica = func(node platform.NodeID) bool { return node <= 3 }
+	c.jumpClocks(1, time.Hour)
+	c.startNodes(0, 2)
+	c.RunFor(SampleLifetime - pollInterval/10)
+	c.checkKnown(false)
+	c.RunFor(pollInterval / 4)
+	c.checkKnown(true)
+	c.checkBounds(0, time.Hour)
 }
 
 func TestNewClusterWaitsForExpectedNodes(t *testing.T) {
