@@ -20,6 +20,18 @@ for the 15 s of the test. The node is now ready after 3.9 s in that test, and no
 | Whether readiness can be lost again | Yes. A shard without a leader would take all its nodes out of a load balancer. | Only by isolation or a stop. |
 | A new node at a new address | The silence in the topology. That is first recorded after 7.5 s, and the test of this case failed. | It asks the topology group's leader which nodes of its rack are silent. A node with data does not: after a power loss with one machine missing in each rack, none would be ready. |
 
+## A replacement was ready without its replicas
+
+An independent tester got a 200 from a replacement that lacked its replicas in two ways. The stop of the next rack then gave `NO_QUORUM`.
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Only the process that had joined checked its rack, so a restart skipped the check. | Every node checks: see the power loss above. Only a node without replicas checks: a replacement may have some of them. | The file `new-node`, written before the identity and deleted when the node is first ready. Directories of earlier releases lack it, and count as established. |
+| The topology group's leader counts a hung node as live for about 2 s, and a stopping one until it exits. | A wait of that length, which would delay each new node and depend on the leader's ticks. | The new node also polls each node of its rack that has replicas, once all else has passed. No answer, or `stopping`, counts as down. |
+
+The same review found that the node's own replicas were checked against the topology from before a poll, and its rack against that from after it. Both now use one version.
+An established node does one more `stat` and no more polls. A new one opens a connection to each such node of its rack.
+
 ## Measurements
 
 All are of `meridian bench rolling-restart --scale 0.1 --stored-scale 0`, 6,000 actions/s with `GOMAXPROCS=3`, one run each, on a 32-core machine that other work shared.

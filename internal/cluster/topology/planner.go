@@ -95,7 +95,7 @@ func (p *planner) removeEmptyNodes() {
 		if node.State != meridianv1.NodeState_NODE_STATE_REMOVING {
 			continue
 		}
-		if !slices.ContainsFunc(p.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) }) {
+		if !p.hasReplicas(node.Id) {
 			p.editNode(node.Id).State = meridianv1.NodeState_NODE_STATE_REMOVED
 			p.logger.Info("node removed", "removed_node", node.Id)
 		}

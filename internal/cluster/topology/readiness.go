@@ -12,11 +12,13 @@ import (
 // VerifyReplicas calls done, on the Agent's queue, with nil if another node may stop without taking a majority from a group that
 // needs this one: each replica that the node should have votes and has caught up. Otherwise the error says what is missing.
 //
-// It asks the leaders, because a follower does not know how far behind it is. isNew says that this process has joined with an
-// empty disk. It may then stand in for a node of its rack that is down, and waits until the replicas of each such node are rebuilt.
+// It asks the leaders, because a follower does not know how far behind it is. isNew says that the node joined with an empty
+// disk and has never been ready. It may then replace a node of its rack that is down, and waits until the replicas of each such node are rebuilt.
 func (a *Agent) VerifyReplicas(isNew bool, done func(error)) {
 	a.queue.Post(func() {
-		leaders, err := a.findOwnLeaders()
+		// All checks use one State: a replica that moved here during a poll would otherwise escape both.
+		state := a.State()
+		leaders, err := a.findOwnLeaders(state)
 		if err != nil {
 			done(err)
 			return
@@ -32,7 +34,8 @@ func (a *Agent) VerifyReplicas(isNew bool, done func(error)) {
 		a.pollNodes(nodes, func(reports map[uint32]*meridianv1.NodeReport) {
 			err := a.verifyVoters(leaders, reports)
 			if err == nil && isNew {
-				err = a.verifyRack(reports[controller])
+				a.verifyRack(state, reports[controller], done)
+				return
 			}
 			done(err)
 		})
@@ -48,13 +51,33 @@ func (a *Agent) verifyVoters(leaders []groupLeader, reports map[uint32]*meridian
 	return nil
 }
 
-// verifyRack takes the report of the topology group's leader, which may be nil.
-func (a *Agent) verifyRack(controller *meridianv1.NodeReport) error {
+// verifyRack calls done with an error if another node of this node's rack has replicas in state, and is down or stopping.
+// controller is the report of the topology group's leader, and may be nil.
+//
+// That leader counts a node as live for about 2 s after it hangs, so the nodes that it counts as live must also answer a poll.
+func (a *Agent) verifyRack(state State, controller *meridianv1.NodeReport, done func(error)) {
 	if !findReplicaReport(controller, topologyGroupID).GetLeader() {
-		return errors.New("the topology group's leader does not answer")
+		done(errors.New("the topology group's leader does not answer"))
+		return
 	}
-	return a.State().verifyRebuilt(func(node *meridianv1.NodeRecord) bool {
-		return node.Location.GetRack() == a.options.Location.GetRack() && slices.Contains(controller.SilentNodes, node.Id)
+	var rackNodes []uint32
+	for _, node := range state.Nodes {
+		if node.Id != uint32(a.options.NodeID) && node.Location.GetRack() == a.options.Location.GetRack() && state.hasReplicas(node.Id) {
+			rackNodes = append(rackNodes, node.Id)
+		}
+	}
+	if index := slices.IndexFunc(rackNodes, func(node uint32) bool { return slices.Contains(controller.SilentNodes, node) }); index >= 0 {
+		done(newNotRebuiltError(rackNodes[index]))
+		return
+	}
+	a.pollNodes(rackNodes, func(reports map[uint32]*meridianv1.NodeReport) {
+		for _, node := range rackNodes {
+			if reports[node] == nil || reports[node].Stopping {
+				done(newNotRebuiltError(node))
+				return
+			}
+		}
+		done(nil)
 	})
 }
 
@@ -74,16 +97,16 @@ func (a *Agent) listSilentNodes() (nodes []uint32) {
 type groupLeader struct{ group, node uint32 }
 
 // findOwnLeaders returns the leader of each group that is placed on this node, or else what the node itself knows to be missing.
-func (a *Agent) findOwnLeaders() (leaders []groupLeader, _ error) {
-	state, self := a.State(), uint32(a.options.NodeID)
+func (a *Agent) findOwnLeaders(state State) (leaders []groupLeader, _ error) {
+	self := uint32(a.options.NodeID)
 	if a.host == nil || a.GetFreshness() != FreshnessCurrent {
 		return nil, errors.New("the node has not caught up with the topology")
 	}
-	isPredecessor := func(node *meridianv1.NodeRecord) bool {
-		return node.Id < self && node.Location.GetPeerAddress() == a.options.Location.GetPeerAddress() && node.State == meridianv1.NodeState_NODE_STATE_REMOVING
-	}
-	if err := state.verifyRebuilt(isPredecessor); err != nil {
-		return nil, err
+	for _, node := range state.Nodes {
+		isPredecessor := node.Id < self && node.Location.GetPeerAddress() == a.options.Location.GetPeerAddress() && node.State == meridianv1.NodeState_NODE_STATE_REMOVING
+		if isPredecessor && state.hasReplicas(node.Id) {
+			return nil, newNotRebuiltError(node.Id)
+		}
 	}
 	groups := a.host.Status().Groups
 	for _, record := range state.Groups {
@@ -106,14 +129,12 @@ func (a *Agent) findOwnLeaders() (leaders []groupLeader, _ error) {
 	return leaders, nil
 }
 
-// verifyRebuilt returns an error if a group still has a replica on a node that isLost accepts.
-func (s State) verifyRebuilt(isLost func(*meridianv1.NodeRecord) bool) error {
-	for _, node := range s.Nodes {
-		if isLost(node) && slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) }) {
-			return fmt.Errorf("the replicas of node %d, which is down, have not been rebuilt: wait, start it, or remove it with `meridian node remove %[1]d`", node.Id)
-		}
-	}
-	return nil
+func (s State) hasReplicas(node uint32) bool {
+	return slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node) })
+}
+
+func newNotRebuiltError(node uint32) error {
+	return fmt.Errorf("the replicas of node %d, which is down, have not been rebuilt: wait, start it, or remove it with `meridian node remove %[1]d`", node)
 }
 
 func describeGroup(id uint32) string {

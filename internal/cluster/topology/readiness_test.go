@@ -44,6 +44,38 @@ func TestNodeAtNewAddressIsReadyOnceItHasReplacedTheSilentNodeOfItsRack(t *testi
 	c.requireMajorityOnceReady(c.joinNode(newLocation(5, 3)))
 }
 
+// The topology group's leader still counts the replaced node as live when its replacement first checks.
+func TestNewNodeIsNotReadyBesideANodeThatHasJustFailed(t *testing.T) {
+	faults := map[string]func(*testCluster, *testNode){
+		"paused":   func(_ *testCluster, node *testNode) { node.Pause() },
+		"isolated": func(c *testCluster, node *testNode) { c.Partition(node.ID()); c.BlockLink(node.ID(), 4) },
+		"stopping": func(_ *testCluster, node *testNode) { node.agent.HandOverLeaderships(func() {}) },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 3, 2, 3)
+			replaced := c.nodes[2]
+			if replaced.agent.controller != nil {
+				t.Fatal("node 2 leads the topology group, expected a follower")
+			}
+			injectFault(c, replaced)
+			id := c.joinNode(newLocation(4, 3))
+			for deadline := c.Now() + testDeadNodeTimeout/2; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
+				if c.verifyReplicas(id) == nil {
+					t.Fatalf("node %d is ready while node 2 holds the replicas of its rack", id)
+				}
+			}
+			replaced.Kill()
+			c.requireMajorityOnceReady(id)
+		})
+	}
+}
+
+func TestNewNodeIsReadyBesideARunningNodeOfItsRack(t *testing.T) {
+	c := startTestCluster(t, 3, 2, 3)
+	c.requireMajorityOnceReady(c.joinNode(newLocation(4, 3)))
+}
+
 func TestRestartedNodeIsNotReadyWithoutLeaders(t *testing.T) {
 	c := startTestCluster(t, 3, 12, 3)
 	for id := range uint32(3) {

@@ -186,6 +186,9 @@ func (p *process) join(ctx context.Context) error {
 		return err
 	}
 	p.hasJoined = true
+	if err := p.markNewNode(); err != nil {
+		return err
+	}
 	return writeIdentity(p.config.DataDirectory, p.identity)
 }
 

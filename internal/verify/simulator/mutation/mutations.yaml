@@ -460,6 +460,11 @@
   file: internal/cluster/topology/readiness.go
   original: "if err == nil && isNew {"
   mutated: "if false {"
+- name: ready-beside-a-hung-node
+  test: TestNewNodeIsNotReadyBesideANodeThatHasJustFailed
+  file: internal/cluster/topology/readiness.go
+  original: "reports[node] == nil || reports[node].Stopping"
+  mutated: "reports[node].GetStopping()"
 - name: form-with-a-minority
   test: TestFormationNeedsRunningProcessesInDistinctRacks
   file: internal/cluster/topology/formation.go
