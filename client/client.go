@@ -61,6 +61,8 @@ type Client struct {
 	router router
 	// subscriptions holds those that are not closed.
 	subscriptions map[subscriptionKey]*Subscription
+	// lastSubscriptionID is that of the latest Subscription.
+	lastSubscriptionID uint64
 }
 
 // New returns a client that connects in the background. Calls submitted meanwhile are queued.

@@ -17,6 +17,7 @@ const (
 	// minResubscribeDelay follows a subscription that has failed.
 	minResubscribeDelay = 100 * time.Millisecond
 	// subscriptionProbeInterval is how often a subscription without a Session, whose renewals would reveal a failed node, is sent again.
+	// A node that still serves the subscription only confirms it.
 	subscriptionProbeInterval = defaultSessionTimeout / renewalsPerTimeout
 )
 
@@ -44,6 +45,8 @@ type Subscription struct {
 	client  *Client
 	session *meridianv1.Session
 	options SubscriptionOptions
+	// id distinguishes its batches from those of a closed Subscription of session, which the node serves until it is replaced.
+	id uint64
 	// filter is under the client's handlerMutex. resumeTimestamp repeats its value for other goroutines.
 	filter          resumption.Filter
 	resumeTimestamp atomic.Int64
@@ -61,7 +64,7 @@ func makeSubscriptionKey(session *meridianv1.Session) subscriptionKey {
 }
 
 // Subscribe follows the notifications of a session that another process has opened, and blocks until every later change
-// has one. An instance sets SessionOptions.OnNotification instead. A client can follow each session once.
+// has one. An instance sets SessionOptions.OnNotification instead. A client can have one open Subscription of each session.
 func (c *Client) Subscribe(ctx context.Context, session *meridianv1.Session, options SubscriptionOptions) (*Subscription, error) {
 	if options.OnNotification == nil || options.OnGap == nil {
 		return nil, errors.New("subscription options: OnNotification or OnGap is nil")
@@ -87,7 +90,8 @@ func (s *Subscription) start(ctx context.Context) error {
 	c.mutex.Lock()
 	_, isFollowed := c.subscriptions[key]
 	if !isFollowed && !s.isClosed.Load() {
-		c.subscriptions[key] = s
+		c.lastSubscriptionID++
+		s.id, c.subscriptions[key] = c.lastSubscriptionID, s
 	}
 	c.mutex.Unlock()
 	if isFollowed {
@@ -113,10 +117,10 @@ func (s *Subscription) Close() { s.closeOnce() }
 func (s *Subscription) closeOnce() (wasOpen bool) {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
-	if wasOpen = !s.isClosed.Swap(true); wasOpen {
-		delete(s.client.subscriptions, makeSubscriptionKey(s.session))
+	if key := makeSubscriptionKey(s.session); s.client.subscriptions[key] == s {
+		delete(s.client.subscriptions, key)
 	}
-	return wasOpen
+	return !s.isClosed.Swap(true)
 }
 
 func (s *Subscription) reportEnd(err error) {
@@ -126,7 +130,7 @@ func (s *Subscription) reportEnd(err error) {
 }
 
 func (s *Subscription) newSubscribe() *meridianv1.Request {
-	subscribe := &meridianv1.Subscribe{Session: s.session, ResumeTimestamp: s.resumeTimestamp.Load()}
+	subscribe := &meridianv1.Subscribe{Session: s.session, SubscriptionId: s.id, ResumeTimestamp: s.resumeTimestamp.Load()}
 	return &meridianv1.Request{Body: &meridianv1.Request_Subscribe{Subscribe: subscribe}}
 }
 
@@ -201,7 +205,7 @@ func (h *notificationHandler) HandleResult(result Result) {
 	h.mutex.Lock()
 	s := h.subscriptions[makeSubscriptionKey(batch.Session)]
 	h.mutex.Unlock()
-	if s != nil {
+	if s != nil && s.id == batch.SubscriptionId {
 		s.deliverBatch(batch)
 	}
 }

@@ -42,6 +42,13 @@ lists the shard's revocations beyond the count in the poll, and the node ends th
 
 **A subscription replaces only one of the same session.** It had replaced any of its location on the stream. A client that resumed a replaced session would thus have silently ended its successor's. This was found by reading.
 
+**A batch names its subscription.** Closing is local to the SDK, so the node kept queueing resume timestamps for the closed subscription. They reached its successor on the same stream before the replay,
+which was then dropped without a gap. Ignoring batches until the response would not do, because the replay may precede it, and an unsubscribe request would leave the batches in flight. So batches repeat a
+`subscription_id`. The IDs increase, so that a delayed retry cannot replace its successor.
+
+**A repeated `Subscribe` continues its subscription.** A follower sends one every 2.5 s to detect a failed node. Each was a resumption, and so caused a gap once an unavailable shard had held the resume timestamp
+back for longer than the retention. Since the answer now needs no shard, a node that is cut off refuses it. Such a node also ends its dedicated streams, which had stayed open and silent.
+
 ## Measurements of the port
 
 The machine was shared, at a load average of 20 to 68 on 32 cores. CPU is the ledger's, in µs an action. All runs have `--stored-scale 0`.

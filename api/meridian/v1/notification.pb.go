@@ -22,16 +22,20 @@ const (
 )
 
 // Subscribe makes the node push, on this stream, the changes that others make to the accounts that session leases.
-// It needs the right to renew that session. It replaces the stream's subscription of the same session, and lasts
-// until the stream or the session ends. Its Response has only timestamp, which is the first resume_timestamp.
+// It needs the right to renew that session. A stream has one subscription of each session, which lasts until the stream
+// or the session ends. Its Response has only timestamp, which is the first resume_timestamp.
 type Subscribe struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// The highest resume_timestamp of an earlier subscription of this session, on any node. With 0, the subscription
 	// has every change whose action starts after its Response.
 	ResumeTimestamp int64 `protobuf:"varint,2,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The subscriber's number for this subscription, which its batches repeat. If the stream already has a subscription
+	// of session, a higher number replaces it, the same number continues it without a replay, and a lower one gets
+	// CODE_INVALID_ARGUMENT. 0 replaces a subscription with 0, but the batches of the two cannot be told apart.
+	SubscriptionId uint64 `protobuf:"varint,3,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -78,6 +82,13 @@ func (x *Subscribe) GetResumeTimestamp() int64 {
 	return 0
 }
 
+func (x *Subscribe) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
 // NotificationBatch is the next part of one subscription. Process its fields in their order here.
 type NotificationBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -90,9 +101,11 @@ type NotificationBatch struct {
 	ResumeTimestamp int64 `protobuf:"varint,4,opt,name=resume_timestamp,json=resumeTimestamp,proto3" json:"resume_timestamp,omitempty"`
 	// Ends the subscription. With CODE_SESSION_REVOKED, no shard commits under the session any more. After a 2xx
 	// code, subscribe again.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// That of the Subscribe. Ignore the whole batch if it is of a subscription that a later one has replaced.
+	SubscriptionId uint64 `protobuf:"varint,6,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NotificationBatch) Reset() {
@@ -158,6 +171,13 @@ func (x *NotificationBatch) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *NotificationBatch) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
 }
 
 // SlotRange is the accounts whose slot, (account * 0x9E3779B97F4A7C15 mod 2^64) >> 50, is from first to last inclusive.
@@ -331,16 +351,18 @@ var File_meridian_v1_notification_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_notification_proto_rawDesc = "" +
 	"\n" +
-	"\x1emeridian/v1/notification.proto\x12\vmeridian.v1\x1a\x19meridian/v1/history.proto\x1a\x17meridian/v1/types.proto\"f\n" +
+	"\x1emeridian/v1/notification.proto\x12\vmeridian.v1\x1a\x19meridian/v1/history.proto\x1a\x17meridian/v1/types.proto\"\x8f\x01\n" +
 	"\tSubscribe\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\x12)\n" +
-	"\x10resume_timestamp\x18\x02 \x01(\x03R\x0fresumeTimestamp\"\x85\x02\n" +
+	"\x10resume_timestamp\x18\x02 \x01(\x03R\x0fresumeTimestamp\x12'\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"\xae\x02\n" +
 	"\x11NotificationBatch\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\x12*\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x16.meridian.v1.SlotRangeR\x04gaps\x12?\n" +
 	"\rnotifications\x18\x03 \x03(\v2\x19.meridian.v1.NotificationR\rnotifications\x12)\n" +
 	"\x10resume_timestamp\x18\x04 \x01(\x03R\x0fresumeTimestamp\x12(\n" +
-	"\x05error\x18\x05 \x01(\v2\x12.meridian.v1.ErrorR\x05error\"5\n" +
+	"\x05error\x18\x05 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12'\n" +
+	"\x0fsubscription_id\x18\x06 \x01(\x04R\x0esubscriptionId\"5\n" +
 	"\tSlotRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\x95\x02\n" +

@@ -26,6 +26,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r := new(Subscribe)
 	r.Session = m.Session.CloneVT()
 	r.ResumeTimestamp = m.ResumeTimestamp
+	r.SubscriptionId = m.SubscriptionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -45,6 +46,7 @@ func (m *NotificationBatch) CloneVT() *NotificationBatch {
 	r.Session = m.Session.CloneVT()
 	r.ResumeTimestamp = m.ResumeTimestamp
 	r.Error = m.Error.CloneVT()
+	r.SubscriptionId = m.SubscriptionId
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*SlotRange, len(rhs))
 		for k, v := range rhs {
@@ -131,6 +133,9 @@ func (this *Subscribe) EqualVT(that *Subscribe) bool {
 	if this.ResumeTimestamp != that.ResumeTimestamp {
 		return false
 	}
+	if this.SubscriptionId != that.SubscriptionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -188,6 +193,9 @@ func (this *NotificationBatch) EqualVT(that *NotificationBatch) bool {
 		return false
 	}
 	if !this.Error.EqualVT(that.Error) {
+		return false
+	}
+	if this.SubscriptionId != that.SubscriptionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -309,6 +317,11 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubscriptionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriptionId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ResumeTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTimestamp))
 		i--
@@ -356,6 +369,11 @@ func (m *NotificationBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SubscriptionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriptionId))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
@@ -557,6 +575,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.ResumeTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeTimestamp))
 	}
+	if m.SubscriptionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubscriptionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -589,6 +610,9 @@ func (m *NotificationBatch) SizeVT() (n int) {
 	if m.Error != nil {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SubscriptionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubscriptionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -731,6 +755,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResumeTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionId", wireType)
+			}
+			m.SubscriptionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriptionId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -945,6 +988,25 @@ func (m *NotificationBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionId", wireType)
+			}
+			m.SubscriptionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriptionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

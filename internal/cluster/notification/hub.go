@@ -96,9 +96,9 @@ func (h *Hub) GetCounters() Counters {
 }
 
 // Subscribe starts the subscription of session, or resumes it if resumeTimestamp is above 0. The caller has checked the
-// stream's right to it.
-func (h *Hub) Subscribe(stream Stream, token uint64, session command.Session, resumeTimestamp int64) {
-	added := &subscription{hub: h, stream: stream, token: token, session: session, after: resumeTimestamp}
+// stream's right to it. id is Subscribe.subscription_id.
+func (h *Hub) Subscribe(stream Stream, token uint64, session command.Session, id uint64, resumeTimestamp int64) {
+	added := &subscription{hub: h, stream: stream, token: token, session: session, id: id, after: resumeTimestamp}
 	h.queue.Post(func() {
 		h.addSubscription(added)
 		h.flushSubscriptions()
@@ -110,9 +110,13 @@ func (h *Hub) addSubscription(added *subscription) {
 		added.end(shard.NewRevokedCredentialError())
 		return
 	}
+	previous := h.subscriptions.findSubscription(added.stream, added.session)
+	if previous != nil && answerWithoutReplacement(previous, added) {
+		return
+	}
 	location, keptCount := added.session.Location, 0
 	for _, other := range slices.Backward(h.subscriptions.byLocation[location]) {
-		if other.stream == added.stream && other.session == added.session {
+		if other == previous {
 			// An error would make the subscriber repeat the subscription that replaces this one.
 			other.isSuperseded = true
 			other.end(newRetryError(meridianv1.Code_CODE_UNAVAILABLE, "the stream has subscribed to the session of location %d again", location))
@@ -136,6 +140,23 @@ func (h *Hub) addSubscription(added *subscription) {
 	for _, p := range h.pollers {
 		p.admitJoiner()
 	}
+}
+
+// answerWithoutReplacement answers the Subscribe of added, and returns true, if that must not replace previous, which has
+// the same stream and session. A replay from a resume timestamp that an unavailable shard holds back would cause a gap.
+func answerWithoutReplacement(previous, added *subscription) bool {
+	switch {
+	case added.id < previous.id:
+		added.end(&meridianv1.Error{
+			Code:    meridianv1.Code_CODE_INVALID_ARGUMENT,
+			Message: fmt.Sprintf("subscribe.subscription_id is %d, but the stream already has subscription %d of that session", added.id, previous.id),
+		})
+	case added.id == previous.id && added.id != 0 && previous.isConfirmed:
+		added.stream.RespondToSubscribe(added.token, &meridianv1.Response{Timestamp: previous.after})
+	default:
+		return false
+	}
+	return true
 }
 
 func newRetryError(code meridianv1.Code, format string, arguments ...any) *meridianv1.Error {

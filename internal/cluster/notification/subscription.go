@@ -25,7 +25,8 @@ type subscription struct {
 	hub     *Hub
 	stream  Stream
 	session command.Session
-	serial  uint64
+	// id is the subscriber's Subscribe.subscription_id, and serial the Hub's number.
+	id, serial uint64
 	// after is the timestamp up to which the subscriber needs nothing. For a new subscription it is 0 until the confirmation.
 	after int64
 	// sentTimestamp is the last resume timestamp that the stream got.
@@ -112,7 +113,10 @@ func (s *subscription) flush() {
 	if s.isSuperseded || s.isFull && !s.isEnded() {
 		return
 	}
-	batch := meridianv1.NotificationBatch{Session: &meridianv1.Session{Location: s.session.Location, Incarnation: s.session.Incarnation}, Error: s.failure}
+	batch := meridianv1.NotificationBatch{
+		Session:        &meridianv1.Session{Location: s.session.Location, Incarnation: s.session.Incarnation},
+		SubscriptionId: s.id, Error: s.failure,
+	}
 	if s.gaps != nil {
 		batch.Gaps, s.gaps = s.gaps.listRanges(), nil
 		s.hub.gapCount.Add(1)

@@ -3,6 +3,8 @@ package notification
 import (
 	"cmp"
 	"slices"
+
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // subscriptionTable holds the subscriptions of a Hub. Apart from removeEnded, no method takes time in proportion to their number.
@@ -20,6 +22,16 @@ func (t *subscriptionTable) addSubscription(added *subscription) {
 	t.liveCount++
 	added.serial, t.ordered = t.lastSerial, append(t.ordered, added)
 	t.byLocation[added.session.Location] = append(t.byLocation[added.session.Location], added)
+}
+
+// findSubscription returns the one of session on stream, or nil.
+func (t *subscriptionTable) findSubscription(stream Stream, session command.Session) *subscription {
+	for _, s := range t.byLocation[session.Location] {
+		if s.stream == stream && s.session == session {
+			return s
+		}
+	}
+	return nil
 }
 
 // unlinkSubscription takes ended, which may never have been added, out of byLocation.

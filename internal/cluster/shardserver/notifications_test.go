@@ -22,6 +22,7 @@ type testStream struct {
 	response         *meridianv1.Response
 	received         meridianv1.NotificationBatch
 	credentialID     uint64
+	subscriptionID   uint64
 	urgentCount      int
 	isFull, isClosed bool
 }
@@ -103,7 +104,7 @@ func (c *subscribedCluster) subscribe(incarnation uint64, resumeTimestamp int64)
 
 func (c *subscribedCluster) subscribeStream(stream *testStream, session command.Session, resumeTimestamp int64) *testStream {
 	stream.response = nil
-	c.hub.Subscribe(stream, 0, session, resumeTimestamp)
+	c.hub.Subscribe(stream, 0, session, stream.subscriptionID, resumeTimestamp)
 	if c.environment.RunUntil(func() bool { return stream.response != nil }, 2*time.Second); stream.response == nil {
 		c.t.Fatal("the subscription has no response")
 	}
@@ -210,6 +211,36 @@ func TestLateSubscribeOfReplacedSessionLeavesItsSuccessorSubscribed(t *testing.T
 	player := c.checkOutAccount(c.slotMap.Ranges[0].Slots)
 	c.deposit(player)
 	stream.expectReceived([]uint64{player})
+}
+
+func TestDelayedSubscribeLeavesItsSuccessorSubscribed(t *testing.T) {
+	c := newUnsubscribedCluster(t)
+	player, session := c.checkOutAccount(c.slotMap.Ranges[0].Slots), command.Session{Location: c.session.Location, Incarnation: c.session.Incarnation}
+	stream := c.subscribeStream(&testStream{cluster: c.testCluster, subscriptionID: 2}, session, 0)
+	stream.subscriptionID = 1
+	if code := c.subscribeStream(stream, session, 0).response.GetError().GetCode(); code != meridianv1.Code_CODE_INVALID_ARGUMENT {
+		t.Errorf("code %v for a lower subscription ID, expected CODE_INVALID_ARGUMENT", code)
+	}
+	c.deposit(player)
+	if stream.expectReceived([]uint64{player}); stream.received.SubscriptionId != 2 {
+		t.Errorf("the batches are of subscription %d, expected 2", stream.received.SubscriptionId)
+	}
+}
+
+func TestRepeatedSubscribeDuringShardOutageHasNoGap(t *testing.T) {
+	c := newUnsubscribedCluster(t)
+	player, session := c.checkOutAccount(c.slotMap.Ranges[0].Slots), command.Session{Location: c.session.Location, Incarnation: c.session.Incarnation}
+	stream := c.subscribeStream(&testStream{cluster: c.testCluster, subscriptionID: 1}, session, 0)
+	resumeTimestamp := stream.response.Timestamp
+	c.groups[2].hasMajority = false
+	for range 2 {
+		c.deposit(player)
+		stream.expectReceived([]uint64{player})
+		c.environment.RunFor(retentionTime + 3*time.Second)
+		if response := c.subscribeStream(stream, session, resumeTimestamp).response; response.Timestamp != resumeTimestamp {
+			t.Fatalf("response %v, expected timestamp %d", response, resumeTimestamp)
+		}
+	}
 }
 
 func TestResumeTimestampInTheFutureIsRefused(t *testing.T) {

@@ -5,18 +5,24 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
 
-// responsesField is the number of ResponseBatch.responses.
-const responsesField = 1
+const (
+	// responsesField is the number of ResponseBatch.responses.
+	responsesField = 1
+	// admissionCheckInterval is the period at which a notificationStream checks whether its node is cut off or stopping.
+	admissionCheckInterval = time.Second
+)
 
 // notificationStream is the wire.Stream of an exchange whose only request is a Subscribe. Ledger.Notifications and
 // POST /v1/notifications thus have the checks, the budgets and the rules for slow readers of any other stream.
 type notificationStream struct {
+	gateway   *Gateway
 	ctx       context.Context
 	request   *meridianv1.Subscribe
 	isSent    bool
@@ -28,12 +34,28 @@ type notificationStream struct {
 // Receive returns the request, and then blocks until the stream ends.
 func (s *notificationStream) Receive() ([]byte, error) {
 	if s.isSent {
-		<-s.ctx.Done()
-		return nil, context.Cause(s.ctx)
+		return nil, s.waitForEnd()
 	}
 	s.isSent = true
 	request := &meridianv1.Request{Body: &meridianv1.Request_Subscribe{Subscribe: s.request}}
 	return wire.AppendElement(nil, codec.AppendProto(nil, request), nil), nil
+}
+
+// waitForEnd returns why the stream ends. Its subscriber can send no ping and gets no notice of a stop, so the stream
+// ends as soon as the node would refuse a new one.
+func (s *notificationStream) waitForEnd() error {
+	ticker := time.NewTicker(admissionCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-ticker.C:
+			if err := s.gateway.verifyAdmission(); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // errSubscriptionEnded ends a stream whose last batch had the error.
@@ -56,7 +78,7 @@ func (s *notificationStream) Send(encoded []byte) error {
 			if err = response.UnmarshalVT(elements.Bytes); response.Error != nil {
 				return refusalError{response.Error}
 			}
-			batch.Session, batch.ResumeTimestamp = s.request.Session, response.Timestamp
+			batch.Session, batch.SubscriptionId, batch.ResumeTimestamp = s.request.Session, s.request.SubscriptionId, response.Timestamp
 		default:
 			continue
 		}
@@ -83,7 +105,7 @@ func (g *Gateway) serveNotifications(
 	ctx, cancel := context.WithCancel(ctx)
 	var progressCount atomic.Int64
 	reportProgress := func() { progressCount.Add(1) }
-	stream := &notificationStream{ctx: ctx, request: request, sendBatch: func(batch *meridianv1.NotificationBatch) error {
+	stream := &notificationStream{gateway: g, ctx: ctx, request: request, sendBatch: func(batch *meridianv1.NotificationBatch) error {
 		defer reportProgress()
 		return send(batch, reportProgress)
 	}}
@@ -104,7 +126,7 @@ func (s ledgerService) Notifications(request *meridianv1.Subscribe, stream merid
 	failure := s.gateway.serveNotifications(stream.Context(), request, send, nil)
 	if failure.GetCode() == meridianv1.Code_CODE_SESSION_REVOKED {
 		// No gRPC status stands for this code.
-		return stream.Send(&meridianv1.NotificationBatch{Session: request.Session, Error: failure})
+		return stream.Send(&meridianv1.NotificationBatch{Session: request.Session, SubscriptionId: request.SubscriptionId, Error: failure})
 	}
 	return convertToStatus(failure)
 }

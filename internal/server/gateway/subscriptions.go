@@ -36,8 +36,10 @@ func (e *exchange) startSubscription(request *meridianv1.Subscribe, token uint64
 		failure = newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "subscribe.session has location %d and incarnation %d, expected both above 0", session.Location, session.Incarnation)
 	case request.ResumeTimestamp < 0:
 		failure = newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "subscribe.resume_timestamp is %d, expected at least 0", request.ResumeTimestamp)
+	case !e.gateway.isReady():
+		failure = describeInterruption(errNotReady)
 	default:
-		e.gateway.options.Notifications.Subscribe(e, token, session, request.ResumeTimestamp)
+		e.gateway.options.Notifications.Subscribe(e, token, session, request.SubscriptionId, request.ResumeTimestamp)
 		return
 	}
 	e.finishRequest(token, encodeFailure(failure), false)

@@ -31,6 +31,13 @@ func TestNotificationsOnHealthyCluster(t *testing.T) {
 	})
 }
 
+// It has its own cluster, because testUnreadStream exceeds the retention of the shards.
+func TestNotificationResumption(t *testing.T) {
+	runCases(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true, []testCase{
+		{"resumption_on_same_client", testResumptionOnSameClient},
+	})
+}
+
 func TestNotificationsDuringFaults(t *testing.T) {
 	runCases(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), false, []testCase{
 		{"subscription_survives_kills", testSubscriptionSurvivesKills},
@@ -282,5 +289,29 @@ func testSubscriptionSurvivesKills(s *scenario) {
 	}
 	if !slices.Equal(actual, expected) {
 		s.Fatalf("notifications of the transactions %v, expected %v", actual, expected)
+	}
+}
+
+// testResumptionOnSameClient resumes while the node still serves the closed subscription on the same stream.
+func testResumptionOnSameClient(s *scenario) {
+	// Within progressDelay the node queues, for the closed subscription, a resume timestamp above that of the payment.
+	const progressDelay = 3 * time.Second
+	session, payer, follower := s.openSession(), s.createAccount(1000), s.dialLedger("instance", client.Options{})
+	player, received := s.checkOut(session, s.createAccount(0)), &subscriber{}
+	options := client.SubscriptionOptions{
+		OnNotification: func(n *meridianv1.Notification) { appendLocked(&received.mutex, &received.notifications, n) },
+		OnGap:          func(gap client.Gap) { s.Errorf("gap %v, expected none", gap) },
+	}
+	closed, err := follower.Subscribe(s.Context(), session.ID(), options)
+	s.requireNoError(err)
+	closed.Close()
+	paymentID := s.commit(s.service, newPayment(payer, player, 1)).TransactionId
+	time.Sleep(progressDelay)
+	options.ResumeTimestamp = closed.ResumeTimestamp()
+	resumed, err := follower.Subscribe(s.Context(), session.ID(), options)
+	s.requireNoError(err)
+	defer resumed.Close()
+	if actual := s.takeNotifications(received, 1)[0]; actual.TransactionId != paymentID {
+		s.Fatalf("notification %v, expected that of transaction %d", actual, paymentID)
 	}
 }

@@ -225,7 +225,7 @@ func (l *ledgerSystem) subscribeStream(stream notification.Stream, session comma
 	if n.host == nil {
 		return func() bool { return false }
 	}
-	l.gateways[n.ID()].hub.Subscribe(stream, 0, session, resumeTimestamp)
+	l.gateways[n.ID()].hub.Subscribe(stream, 0, session, 0, resumeTimestamp)
 	return n.Process().IsAlive
 }
 
