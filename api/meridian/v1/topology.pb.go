@@ -268,8 +268,10 @@ type NodeUsage struct {
 	DetouredPeers []uint32 `protobuf:"varint,50,rep,packed,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
 	// The replicas that the process has closed because they were outvoted, or a row in memory had a wrong checksum.
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
+	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -503,6 +505,13 @@ func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
 		return x.DamagedStatesTotal
 	}
 	return 0
+}
+
+func (x *NodeUsage) GetObsoleteGroups() []uint32 {
+	if x != nil {
+		return x.ObsoleteGroups
+	}
+	return nil
 }
 
 // DuplicateProcess is a process that ran from a copy of a node's data directory, or from the original after a copy took over.
@@ -2176,7 +2185,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xd8\t\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x81\n" +
+	"\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2210,7 +2220,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
-	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\"I\n" +
+	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
+	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf9\x03\n" +

@@ -40,6 +40,8 @@ type testNode struct {
 	isWaitingForSpace bool
 	// lacksInitialState makes the open of an empty directory fail with ErrInitialStateUnavailable.
 	lacksInitialState bool
+	// topology is that of the node's next process.
+	topology Topology
 }
 
 type slowMachine struct {
@@ -123,7 +125,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		machines := map[GroupID]*listMachine{}
 		host, err := OpenHost(HostOptions{
 			NodeID: n.ID(), Runtime: process, Network: countingNetwork{process, n}, FS: process.FS(), Directory: testDirectory,
-			Positions: n.positions, Tuning: c.tuning, IsWaitingForSpace: func() bool { return n.isWaitingForSpace },
+			Positions: n.positions, Topology: n.topology, Tuning: c.tuning, IsWaitingForSpace: func() bool { return n.isWaitingForSpace },
 			OpenMachine: func(id GroupID, directory string, _ []byte, group Group) (Machine, Checkpoint, error) {
 				if n.lacksInitialState {
 					if names, _ := process.FS().List(directory); len(names) == 0 {

@@ -18,6 +18,7 @@ const (
 	logDirectoryName      = "wal"
 	setAsideLogPrefix     = "wal-set-aside-"
 	replicasDirectoryName = "replicas"
+	obsoleteDirectoryName = "obsolete"
 	exportsDirectoryName  = "exports"
 	replicaNameFormat     = "%d-%x-%x"
 )
@@ -40,8 +41,15 @@ func (d directories) getLogPath() string { return d.files.PathJoin(d.root, logDi
 func (d directories) getReplicasPath() string { return d.files.PathJoin(d.root, replicasDirectoryName) }
 
 func (d directories) getPath(directory replicaDirectory) string {
-	name := fmt.Sprintf(replicaNameFormat, directory.group, uint64(directory.replica), directory.directoryID)
-	return d.files.PathJoin(d.getReplicasPath(), name)
+	return d.files.PathJoin(d.getReplicasPath(), directory.getName())
+}
+
+func (d directories) getObsoletePath(directory replicaDirectory) string {
+	return d.files.PathJoin(d.root, obsoleteDirectoryName, directory.getName())
+}
+
+func (r replicaDirectory) getName() string {
+	return fmt.Sprintf(replicaNameFormat, r.group, uint64(r.replica), r.directoryID)
 }
 
 func (d directories) getExportPath(transferID uint64) string {
@@ -60,7 +68,29 @@ func (d directories) prepare() ([]replicaDirectory, error) {
 }
 
 func (d directories) listReplicas() ([]replicaDirectory, error) {
-	names, err := d.files.List(d.getReplicasPath())
+	return d.listDirectories(d.getReplicasPath())
+}
+
+// listObsolete returns the directories that moveToObsolete has moved, and that no operator has deleted.
+func (d directories) listObsolete() []replicaDirectory {
+	// The parent directory usually does not exist.
+	found, _ := d.listDirectories(d.files.PathJoin(d.root, obsoleteDirectoryName))
+	return found
+}
+
+func (d directories) moveToObsolete(directory replicaDirectory) error {
+	target := d.getObsoletePath(directory)
+	if err := wal.CreateDirectory(d.files, d.files.PathDir(target)); err != nil {
+		return err
+	}
+	if err := d.files.Rename(d.getPath(directory), target); err != nil {
+		return err
+	}
+	return errors.Join(wal.SyncDirectory(d.files, d.files.PathDir(target)), wal.SyncDirectory(d.files, d.getReplicasPath()))
+}
+
+func (d directories) listDirectories(parent string) ([]replicaDirectory, error) {
+	names, err := d.files.List(parent)
 	slices.Sort(names)
 	var found []replicaDirectory
 	for _, name := range names {

@@ -31,7 +31,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		}},
 		message{
 			kind: messageRaft, raft: &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(3))},
-			annotation: annotation{damageLatent, 2, 3, 4, 5, 6},
+			annotation: annotation{damageLatent, 2, 3, 4, 5, 6, 77},
 		},
 		message{kind: messageProbeReply, group: 2, number: 5, entry: entryID{3, 9}, configuration: members, manifest: []byte("files")},
 	))

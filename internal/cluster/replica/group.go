@@ -61,7 +61,11 @@ type group struct {
 	leading     leaderState
 	checkpoints checkpointState
 	// recovery is set while a suspect replica probes.
-	recovery *recoveryState
+	recovery  *recoveryState
+	witnesses witnessState
+	challenge challenge
+	// obsolete is set once the replica has proof that its history is not the group's.
+	obsolete *obsoleteState
 	incoming *incomingSnapshot
 	refused  refusedSnapshot
 	// deletedDirectory is that of a failed machine, if it was deleted to make space for a snapshot.
@@ -106,6 +110,10 @@ func (g *group) sendMessage(m message) {
 }
 
 func (g *group) tick(elapsed time.Duration) {
+	if g.obsolete != nil {
+		g.advanceObsolete()
+		return
+	}
 	g.installIncomingSnapshot()
 	switch {
 	case g.isLeader():
@@ -117,7 +125,13 @@ func (g *group) tick(elapsed time.Duration) {
 }
 
 func (g *group) runMaintenance() {
+	if g.obsolete != nil {
+		return
+	}
 	g.freeReplacedSpace()
+	if g.phase.runsRaft() {
+		g.queryWitnesses()
+	}
 	if g.phase.runsRaft() && g.needsRebuild() {
 		g.requestRebuild()
 	}
@@ -153,10 +167,17 @@ func (g *group) handleMessage(m *message) {
 		g.handleProbe(m)
 	case m.kind == messageProbeReply:
 		g.handleProbeReply(m)
+	case m.kind == messageWitnessReply:
+		g.handleWitnessReply(m)
+	case m.kind == messageChallenge:
+		g.challengeConfiguration(m.number)
+	case m.kind == messageObsolete:
+		g.handleObsolete(m)
 	case m.kind == messageMembershipQuery:
 		g.handleMembershipQuery(m)
 	case m.kind == messageRemoval:
 		g.handleRemoval(m.configuration)
+	case isHeartbeat && !g.admitHeartbeat(m.from, m.annotation.configurationIndex):
 	case g.isSuspect:
 		g.recovery.observeSender(m)
 	case m.kind == messageRaft:
@@ -212,6 +233,13 @@ func (g *group) handleRaftMessage(m *raftpb.Message, note annotation) {
 			g.sendDigests(ID(m.GetFrom()))
 		}
 	case raftpb.MsgApp:
+		if g.isUnverifiedLeader(ID(m.GetFrom())) {
+			return
+		}
+		if isCurrent && g.contradictsCommittedEntry(m) {
+			g.markObsolete(0)
+			return
+		}
 		g.observeLeader(m.GetTerm())
 		if isCurrent && !g.acceptsEntries() {
 			return
@@ -347,7 +375,7 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		note = annotation{damageLevel: g.getDamageLevel(), appliedIndex: g.getAppliedIndex(), firstIndex: g.log.base.index + 1, lastIndex: g.log.getLastIndex()}
 	case raftpb.MsgHeartbeat:
-		note = annotation{damageLevel: g.getDamageLevel(), replicatedIndex: g.replicatedIndex}
+		note = annotation{damageLevel: g.getDamageLevel(), replicatedIndex: g.replicatedIndex, configurationIndex: g.configuration.index}
 	case raftpb.MsgVoteResp:
 		note = annotation{candidateLogTerm: g.candidateLogTerms[ID(m.GetTo())]}
 	}

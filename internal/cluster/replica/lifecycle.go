@@ -266,6 +266,7 @@ func (g *group) endReplica(isSetAside bool) {
 	remainingCount := 2
 	finish := func() {
 		if remainingCount--; remainingCount == 0 {
+			g.keepObsoleteDirectory()
 			delete(h.changingGroups, g.id)
 			if !isSetAside {
 				h.deleteDirectories(g.id, func(replicaDirectory) bool { return true })

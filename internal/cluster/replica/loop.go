@@ -62,6 +62,7 @@ func (h *Host) processGroups() {
 		g := h.changedGroups[index]
 		g.submitProposals()
 		g.processReady()
+		g.resolveChallenge()
 		g.advanceReads()
 		g.isChanged = false
 	}
@@ -111,6 +112,9 @@ func (h *Host) handleFrame(frame receivedFrame) {
 
 func (h *Host) handleMessage(m *message) {
 	switch g := h.groupsByID[m.group]; {
+	case m.kind == messageWitnessQuery:
+		h.handleWitnessQuery(m)
+	case g != nil && g.obsolete != nil:
 	case m.kind == messageInvite:
 		h.handleInvite(m)
 	case g != nil && m.kind == messageCheckpointQuery:

@@ -101,7 +101,9 @@ func (g *group) hasPendingChange() bool {
 	return !g.isConfigurationSettled() || g.lastChangeIndex > g.dispatched.index
 }
 
-func (g *group) canProposeChange() bool { return !g.hasPendingChange() && !g.leading.isTransferring }
+func (g *group) canProposeChange() bool {
+	return !g.hasPendingChange() && !g.leading.isTransferring && !g.mayBeObsolete()
+}
 
 func (g *group) canChangeMembers() bool { return g.canProposeChange() && !g.configuration.isJoint() }
 
@@ -365,11 +367,16 @@ func (g *group) advanceCommit(index uint64) {
 	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(g.hardState.term), Commit: new(index)})
 }
 
-// handleRemoval deletes the replica if it was a member before a settled configuration that lacks it.
+// handleRemoval deletes the replica if it was a member before a settled configuration that lacks it. A voter that still has a leader
+// and knows of no removal may have an obsolete history, whose files must stay. If it only lags, it loses that leader and asks again.
 func (g *group) handleRemoval(settled configuration) {
 	known := g.getKnownConfiguration()
 	isNewer := settled.index > known.index || settled.index == known.index && !known.hasMember(g.replica)
-	if g.phase.knowsConfiguration() && known.index > 0 && isNewer && !settled.hasMember(g.replica) {
+	switch {
+	case !g.phase.knowsConfiguration() || known.index == 0 || !isNewer || settled.hasMember(g.replica) || g.checkConfiguration(settled.index):
+	case g.phase.runsRaft() && g.leader != 0 && known.hasVoter(g.replica) && !slices.Contains(known.leaving, g.replica):
+		g.challengeConfiguration(settled.index)
+	default:
 		g.remove()
 	}
 }

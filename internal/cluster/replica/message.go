@@ -21,7 +21,7 @@ const (
 	messageConfirmReply
 	// messageResign says that the leader of term has stepped down: term.
 	messageResign
-	// messageProbe comes from a suspect replica: number (the nonce), fenceTerm.
+	// messageProbe comes from a suspect replica: number (the nonce), fenceTerm, configuration.
 	messageProbe
 	// messageProbeReply: number, fenceTerm, term, entry (the log position), committedTerm, isTrusted, configuration.
 	messageProbeReply
@@ -58,6 +58,15 @@ const (
 	messageDigests
 	// messageOutvoted names the digest that a quorum has in place of the recipient's: term, number (its value), entry (its index).
 	messageOutvoted
+	// messageWitnessQuery asks the recipient's node for the newest configuration that it knows.
+	messageWitnessQuery
+	// messageWitnessReply: configuration (that of the node's replica, if it has one), number (the configuration index in its topology),
+	// isTrusted (that replica has applied all its committed changes).
+	messageWitnessReply
+	// messageChallenge tells the leader of a committed configuration that the sender lacks: number (its index).
+	messageChallenge
+	// messageObsolete says that the sender's history lacks a committed configuration: number (its index).
+	messageObsolete
 )
 
 func (k messageKind) hasRaftMessage() bool { return k == messageRaft || k == messageEntryReply }
@@ -88,6 +97,8 @@ type annotation struct {
 	appliedIndex, firstIndex, lastIndex uint64
 	// candidateLogTerm repeats, in a vote, the LogTerm of its request.
 	candidateLogTerm uint64
+	// configurationIndex is that of the sender of a heartbeat.
+	configurationIndex uint64
 }
 
 func isAnnotated(messageType raftpb.MessageType) bool {
@@ -95,14 +106,14 @@ func isAnnotated(messageType raftpb.MessageType) bool {
 }
 
 func appendAnnotation(buffer []byte, a annotation) []byte {
-	for _, value := range [...]uint64{uint64(a.damageLevel), a.replicatedIndex, a.appliedIndex, a.firstIndex, a.lastIndex, a.candidateLogTerm} {
+	for _, value := range [...]uint64{uint64(a.damageLevel), a.replicatedIndex, a.appliedIndex, a.firstIndex, a.lastIndex, a.candidateLogTerm, a.configurationIndex} {
 		buffer = codec.AppendUint(buffer, value)
 	}
 	return buffer
 }
 
 func readAnnotation(reader *codec.Reader) annotation {
-	return annotation{damageLevel(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()}
+	return annotation{damageLevel(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()}
 }
 
 // frameBuilder coalesces the messages for one node. It refers to large entry data instead of copying it.

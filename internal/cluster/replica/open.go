@@ -53,6 +53,9 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h.inbox.loop = h.loop
 	h.now = h.runtime.MonotonicTime()
 	h.restoreReplicas(state, found)
+	for _, directory := range h.directories.listObsolete() {
+		h.addObsoleteGroup(directory.group)
+	}
 	h.publishStatus()
 	options.Network.Handle(platform.ServiceRaft, h.inbox.addFrame)
 	options.Network.Handle(platform.ServiceCatchUp, h.inbox.addFrame)

@@ -38,6 +38,8 @@ type HostOptions struct {
 	// Positions keeps the log's last synced position outside Directory. If it is nil, or has no record,
 	// the replicas found on disk start as suspect.
 	Positions PositionStore
+	// Topology may be nil. A suspect replica then asks only its voters: see witnesses.go.
+	Topology Topology
 	// OnLeaderChange, if set, reports the leader that a local replica knows, or 0 for none. It runs on
 	// the host's queue and must not block.
 	OnLeaderChange func(group GroupID, leader platform.NodeID, term uint64)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,7 +35,8 @@ import (
 //
 // Both arguments need an intact replica that answers in every quorum that the suspect one was part of. A configuration
 // takes effect on each replica when that learns of its commit, so those quorums need not be of C, the newest configuration
-// that a reply names. Assume that every majority of a voter set has an intact replica.
+// that a reply names. Assume that every majority of a voter set, former ones included, has an intact replica.
+// witnesses.go and obsolete.go cover the former sets that have none.
 //
 //   - Every quorum of the configuration before C, and of the one after it, contains a majority of a voter set of C, because
 //     voters change only through joint configurations. So it has an intact voter of C, and meets every quorum of C.
@@ -58,8 +60,12 @@ type recoveryState struct {
 	fenceTerm uint64
 	// isFenceComplete reports that fenceTerm was derived from the terms of all voters.
 	isFenceComplete bool
-	configuration   configuration
-	retryCount      int
+	// fenceTime is when the second round began.
+	fenceTime time.Duration
+	// isAwaitingWitnesses reports that the replies suffice, but mustAwaitWitnesses holds.
+	isAwaitingWitnesses bool
+	configuration       configuration
+	retryCount          int
 	// contact sent the last heartbeat or pre-vote request. It is probed too, because all voters of configuration may have been replaced.
 	contact ID
 	// responders, trustedResponders and highestEntry cover the replies of the present round.
@@ -74,6 +80,7 @@ func (g *group) startRecovery() {
 	// The committed entries in the log may change the configuration.
 	g.processReady()
 	g.recovery.configuration = g.getKnownConfiguration()
+	g.queryWitnesses()
 	g.advanceRecovery()
 }
 
@@ -105,8 +112,14 @@ func (r *recoveryState) hasCommitAfterFence() bool {
 // advanceRecovery ends the present round if its replies suffice, and otherwise repeats it.
 func (g *group) advanceRecovery() {
 	r, hasAllReplies := g.recovery, len(g.getAwaitedVoters()) == 0 && (len(g.recovery.responders) > 0 || g.mayRecoverAlone())
-	switch {
-	case hasAllReplies && r.isFenceComplete || r.hasCommitAfterFence():
+	isComplete := hasAllReplies && r.isFenceComplete || r.hasCommitAfterFence()
+	switch r.isAwaitingWitnesses = isComplete && g.mustAwaitWitnesses(); {
+	case r.isAwaitingWitnesses:
+		g.sendProbes()
+	case isComplete:
+		if !r.hasTrustedQuorum() {
+			g.witnesses.unverifiedIndex = r.configuration.index
+		}
 		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index,
 			"silent_voters", g.getAwaitedVoters())
 		g.advanceTerm(max(r.fenceTerm, r.committedTerm))
@@ -115,19 +128,24 @@ func (g *group) advanceRecovery() {
 		g.endSuspicion()
 	case hasAllReplies || r.fenceTerm == 0 && r.retryCount >= maxProbeRetryCount && r.hasTrustedQuorum():
 		r.fenceTerm, r.isFenceComplete = max(r.highestTerm, g.raft.BasicStatus().GetTerm())+2, hasAllReplies
-		r.responders, r.trustedResponders, r.highestEntry = nil, nil, entryID{}
+		r.responders, r.trustedResponders, r.highestEntry, r.fenceTime = nil, nil, entryID{}, g.host.now
 		g.advanceRecovery()
 	default:
 		r.retryCount++
-		// A voter that has answered is asked again, because it may since have committed an entry or removed a silent voter.
-		recipients := r.configuration.voters
-		if r.contact != 0 && !r.configuration.hasVoter(r.contact) {
-			recipients = append(slices.Clone(recipients), r.contact)
-		}
-		for _, id := range recipients {
-			if id != g.replica {
-				g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
-			}
+		g.sendProbes()
+	}
+}
+
+// sendProbes also asks a voter that has answered, because it may since have committed an entry or removed a silent voter.
+func (g *group) sendProbes() {
+	r := g.recovery
+	recipients := r.configuration.voters
+	if r.contact != 0 && !r.configuration.hasVoter(r.contact) {
+		recipients = append(slices.Clone(recipients), r.contact)
+	}
+	for _, id := range recipients {
+		if id != g.replica {
+			g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm, configuration: g.configuration})
 		}
 	}
 }
@@ -146,9 +164,12 @@ func (g *group) endSuspicion() {
 }
 
 func (g *group) handleProbe(m *message) {
+	if g.checkConfiguration(m.configuration.index) {
+		return
+	}
 	g.advanceTerm(m.fenceTerm)
-	if g.processReady(); g.dispatched.index < min(g.hardState.commit, g.lastChangeIndex) {
-		// The configuration may lack a committed change. The probe will be repeated.
+	if g.processReady(); g.mayLackCommittedChange() {
+		// The probe will be repeated.
 		return
 	}
 	reply := message{
@@ -166,6 +187,10 @@ func (g *group) handleProbe(m *message) {
 		records = append(records, g.takeHardStateRecord())
 	}
 	g.write(func([]wal.Location) { g.sendProbeReply(reply) }, records...)
+}
+
+func (g *group) mayLackCommittedChange() bool {
+	return g.dispatched.index < min(g.hardState.commit, g.lastChangeIndex)
 }
 
 // sendProbeReply is called once the log that reply reports is durable, and thus in g.log.
@@ -192,7 +217,7 @@ func (g *group) handleProbeReply(m *message) {
 	if m.isTrusted && !slices.Contains(r.trustedResponders, m.from) {
 		r.trustedResponders = append(r.trustedResponders, m.from)
 	}
-	if len(g.getAwaitedVoters()) == 0 || r.hasCommitAfterFence() {
+	if !r.isAwaitingWitnesses && (len(g.getAwaitedVoters()) == 0 || r.hasCommitAfterFence()) {
 		g.advanceRecovery()
 	}
 }
@@ -203,7 +228,7 @@ func (g *group) isTrusted() bool { return !g.isSuspect && !g.lastEntry.isBefore(
 func (g *group) confirmDisk() {
 	if !g.isTrusted() {
 		g.logger.Warn("an operator confirmed the disk", "awaited_voters", g.getAwaitedVoters())
-		g.floor = entryID{}
+		g.floor, g.witnesses.unverifiedIndex = entryID{}, g.getKnownConfiguration().index
 		g.endSuspicion()
 	}
 }

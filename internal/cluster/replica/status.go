@@ -39,6 +39,8 @@ type Status struct {
 	Groups []GroupStatus
 	// RemovedCommitIndexes has, by group, the last committed entry of the removed replicas whose logs are kept for readers.
 	RemovedCommitIndexes map[GroupID]uint64
+	// ObsoleteGroups lists, in ascending order, the groups of which the process has found an obsolete replica, or its directory.
+	ObsoleteGroups []GroupID
 	// DiskFull reports that the node accepts no entries for lack of disk space.
 	DiskFull bool
 	// LacksSpace reports that a recently offered snapshot does not fit on the disk.
@@ -77,7 +79,7 @@ type GroupStatus struct {
 	InitialIndex  uint64
 	// Members is sorted by ID. While a replica is being replaced, its node may appear twice.
 	Members []MemberStatus
-	// AwaitedProbes lists the voters that a suspect replica has not heard from.
+	// AwaitedProbes lists the voters, or else the witnesses, that a suspect replica has not heard from.
 	AwaitedProbes []ID
 	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
 	IsBelowFloor bool
@@ -172,7 +174,7 @@ func (g *group) getStatus() GroupStatus {
 		CheckpointIndex:    g.checkpointIndex,
 		ConfigurationIndex: g.configuration.index,
 		Members:            make([]MemberStatus, len(g.members)),
-		AwaitedProbes:      g.getAwaitedVoters(),
+		AwaitedProbes:      g.listAwaitedReplicas(),
 		IsDamaged:          g.needsRebuild(),
 		Damage:             g.damage,
 		LacksInitialState:  g.phase == phaseAwaitingPeer || g.hasNeverHadState() && errors.Is(g.damage, ErrInitialStateUnavailable),

@@ -88,12 +88,13 @@ func (r *route) receiveHint(source platform.NodeID, hint leaderHint) {
 }
 
 // applyHint trusts any node about a new term. Within a term it trusts only the leader itself, because
-// followers go on naming a leader that has died.
+// followers go on naming a leader that has died. Once a search has failed, it also trusts a leader of an earlier
+// term about itself: the later term may be that of an obsolete history, which has ended.
 func (r *route) applyHint(work *followUp, source platform.NodeID, hint leaderHint) {
 	switch {
 	case hint.node == r.leader.node && hint.term > r.leader.term && source != hint.node && r.target.Load() != 0:
 		r.leader = hint
-	case hint.node != 0 && hint.term > r.leader.term:
+	case hint.node != 0 && hint.term > r.leader.term, hint.term < r.leader.term && source == hint.node && r.target.Load() == 0 && r.lacksQuorum():
 		if hint.node != r.leader.node {
 			r.abandonTick = r.router.tick.Load() + abandonTickCount
 		}

@@ -24,3 +24,15 @@ func TestLeaderThatIsCutOffReportsNoQuorumWithinTheLimit(t *testing.T) {
 	router.SetLocalLeader(1, 0, c.term)
 	c.expectReply(c.submit(1, routing.Call{}), reply{status: routing.StatusNoQuorum}, maxWait-resignDelay)
 }
+
+func TestRouterFindsALeaderOfAnEarlierTermAfterAnObsoleteHistoryHasEnded(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.term = 8
+	c.electLeader(1)
+	c.servers[1].isLeader = false
+	c.routers[1].SetLocalLeader(1, 0, c.term)
+	c.term = 3
+	c.electLeader(2, 1)
+	c.RunFor(3 * time.Second)
+	c.expectReply(c.submit(1, routing.Call{}), reply{status: routing.StatusAnswered, payload: "2:0"}, time.Second)
+}

@@ -26,6 +26,8 @@ type Agent struct {
 	state            atomic.Pointer[meridianv1.Topology]
 	queuedFrameCount atomic.Int64
 	hasReachedLeader atomic.Bool
+	// unknownPeer is the last node that has sent a message while the State lacked it, or 0.
+	unknownPeer atomic.Uint32
 
 	// The remaining fields belong to queue.
 	host Host
@@ -250,6 +252,9 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 
 func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
 	a.adoptChanges(message.Update)
+	if a.State().FindNode(uint32(source)) == nil {
+		a.unknownPeer.Store(uint32(source))
+	}
 	a.freshness.handleMessage(source, message)
 	switch {
 	case message.Report != nil:

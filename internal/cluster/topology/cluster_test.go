@@ -147,7 +147,7 @@ func (c *testCluster) startNode(id uint32) {
 	stoppedAgent.queue.Close()
 	host, err := replica.OpenHost(replica.HostOptions{
 		NodeID: node.ID(), Runtime: process, Network: network, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
-		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
+		Tuning: replica.Tuning{SegmentBytes: 64 << 10}, Topology: agent,
 		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 			if id != replica.TopologyGroupID {
 				return stoppedAgent.OpenMachine(process.FS(), directory, group)

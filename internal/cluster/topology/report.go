@@ -28,6 +28,9 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 		report.Usage.SyncLatencyUs = uint64(max(status.SyncLatency, status.FileStallTime).Microseconds())
 	}
 	report.Usage.HasLossyLinks = a.options.HasLossyLinks != nil && a.options.HasLossyLinks()
+	for _, group := range status.ObsoleteGroups {
+		report.Usage.ObsoleteGroups = append(report.Usage.ObsoleteGroups, uint32(group))
+	}
 	peers := []platform.NodeID{a.options.NodeID}
 	for _, group := range status.Groups {
 		report.Replicas = append(report.Replicas, a.buildReplicaReport(group, isPoll))

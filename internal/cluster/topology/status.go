@@ -275,6 +275,10 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		b.addWarning("node %d has found damaged state in its memory %d time(s) since its start: "+
 			"check its machine's memory, and run `meridian audit`", node.Id, count)
 	}
+	if groups := node.Usage.GetObsoleteGroups(); len(groups) > 0 {
+		b.addWarning("node %d ran an obsolete history of groups %v, from old disks of former voters: the actions that it acknowledged are lost, "+
+			"and its files are in replicas/obsolete; run `meridian audit`, and see docs/operations.md", node.Id, groups)
+	}
 	for _, duplicate := range node.Usage.GetDuplicateProcesses() {
 		b.addWarning("a second process with the identity of node %d was refused, at %s: the node's data directory was copied; "+
 			"keep that process stopped, and give a new node an empty directory", duplicate.Node, duplicate.PeerAddress)

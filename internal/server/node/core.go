@@ -141,7 +141,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
-		LogMirror: options.LogMirror,
+		LogMirror: options.LogMirror, Topology: c.agent,
 	})
 	if err != nil {
 		return nil, err
