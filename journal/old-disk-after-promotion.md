@@ -59,7 +59,7 @@ At the first two changes the shard waits for an operator, because the lost voter
 ## Limit
 
 The old disks must be a minority of the voter set that their images name. If a group grew from three voters to five, two images from before that and a third voter that missed the change would be a whole, consistent group.
-Groups are created with all their voters, and a group of five never has fewer than four.
+Groups are created with all their voters, and a group of five never has fewer than four. Moves reach that state too: see [old disks of former voters](old-disks-of-former-voters.md).
 
 **Tests.** `TestOldDisksAfterAPromotionLoseNothing`, `TestLostVoterIsRemovedThroughAJointConfiguration`, `TestPowerLossOfAllNodesAtAnyStepOfARebuildLosesNothing` and `TestSuspectReplicaFindsItsGroupThroughACandidate`.
 In the model, `TestEveryChangeIsSafeAndLive` and `TestChangesNeedTheirRules`.
