@@ -35,7 +35,7 @@ Three things failed on the way:
 - Images that did not know the present voters' nodes, and whose topology had reached a higher version, never asked them. A node that is not in the topology and makes contact is now a witness.
 
 On real processes, with `confirm-disk` to force the fork, all six nodes gave one answer after the others had started, in both schedules. 4,000 `replica` seeds passed, half of them with every node as a witness.
-The simulator has no fault for this case, so it has no planted bug either.
+The simulator has no fault for this case, so Go tests catch its three planted bugs.
 
 ## Limit
 

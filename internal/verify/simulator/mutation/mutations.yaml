@@ -627,3 +627,18 @@
   file: internal/ledger/economy/account.go
   original: "a.verifyScalars()"
   mutated: ""
+- name: recover-while-witnesses-are-silent
+  test: TestFormerVotersWaitWhileTheSilentWitnessesCouldBeAMajority
+  file: internal/cluster/replica/witnesses.go
+  original: "2*len(activeNodes) > len(r.configuration.voters)-len(r.configuration.joining)"
+  mutated: "len(activeNodes) < 0"
+- name: recover-without-recorded-configuration
+  test: TestFormerVotersDoNotRecoverWhileATopologyNamesANewerConfiguration
+  file: internal/cluster/replica/witnesses.go
+  original: "if g.lacksRecordedConfiguration() {"
+  mutated: "if false {"
+- name: obsolete-leader-goes-on
+  test: TestObsoleteHistoryEndsAtFirstContact
+  file: internal/cluster/replica/loop.go
+  original: "g.resolveChallenge()"
+  mutated: ""
