@@ -269,3 +269,29 @@ A worker now collects twice after each seed. `TestFinishedSimulationIsUnreachabl
 
 Profile-guided optimization, `GOGC=800` and a fixed memory limit gained nothing measurable. The rest of the rise from 0.46 s is work: a seed has 107,000 events, and the lasting
 cuts take 21% of a profile. The remainder is flat: checkpoints 15%, allocation 16%, collection 9%, the simulated syncs 4%, and the checker under 2%.
+
+## A run with digests, uncertain times and the new formation
+
+| `ledger` seeds | commit | failures |
+|---|---|---|
+| 30,000,000 to 30,003,999 | `a6f365c` | 0 |
+| 30,004,000 to 30,006,999 | `a960c40` | 2 |
+| 30,007,000 to 30,007,999 | `e41fdf8` | 0 |
+| 30,008,000 to 30,011,999 | `6acbb81`, `70b7890`, `e614f60`, `af78bee`, 1,000 each | 0 |
+| 30,012,000 to 30,015,999 | `631e9cb` | 0 |
+
+Each seed below passes on its commit with the fix of its row applied.
+
+| seeds | cause | fix and test |
+|---|---|---|
+| 91, 105, 259 and 260 at 4fd81cb | A snapshot waited for a quorum of digests, which two working machines of five cannot give. Each took the whole timeout of 3 s, and the group never caught up. | One other voter confirms a snapshot (`5dc654b`). `snapshot-waits-for-a-quorum-of-digests` plants the old rule. |
+| 200 at 4fd81cb | It was taken for the same bug, and was not. A join got no reply, so a fourth node counted and never started. With one wrong clock, two of four were correct, and the time stayed uncertain after a restart, as documented. | The simulated operator corrects the clocks, only if such a node leaves no correct majority. `TestWrongClockBesideAnAbsentNodeNeedsTheOperator` |
+| 30004219 and 30005103 at a960c40 | Beside such a node, a start with clocks that disagree waited 5 s for it, and then 2 s more for an exact time. | The waits overlap. `TestUndecidedStartWaitsOnceForSilentNodesWithoutReplicas` |
+
+For seed 200, the nodes could instead ignore silent nodes without replicas whenever the time is uncertain. Two wrong clocks of five would then set an exact, wrong time
+while two spare nodes are off, which is worse than a refused deadline.
+
+The checks of timestamps had been widened by the lowest bound that any entry logged, so an hour subtracted from every entry passed. A logged interval must now lie
+within the offsets that the clocks really had. `log-a-lower-bound-before-all-clocks` and `log-an-exact-time-as-uncertain` fail at the first entry.
+
+At `a960c40`, `simulator mutate --use-tests` caught all 98 planted bugs in 10 min 51 s, on 6 cores of a busy machine with an empty build cache. That was 59 minutes of CPU.
