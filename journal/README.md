@@ -49,6 +49,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Speed on one machine
 
+- [What the replaced mechanisms cost at the full rate](cost-of-the-replacements.md)
 - [The baseline](baseline.md)
 - [What the fixes after a3c38c8 cost](cost-of-the-fixes.md)
 - [Speed on the 32-core machine](performance.md)
@@ -362,6 +363,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A wrong rack could not be corrected after a restart of the first node](rack-correction-was-blocked.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
 - [An old disk after a promotion lost acknowledged actions](old-disk-after-promotion.md)
+- [Old disks of former voters forked a shard](old-disks-of-former-voters.md)
 - [One reader blocked the large queries of other credentials](reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
