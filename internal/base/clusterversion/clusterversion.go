@@ -10,8 +10,10 @@ type Version uint32
 const (
 	// FirstRolling is the first version that runs beside its successor. The releases before it report no version.
 	FirstRolling Version = 4
+	// Version5 is the first version after FirstRolling.
+	Version5 Version = 5
 	// released is the version of this source tree: the last row of table.
-	released Version = 4
+	released Version = 5
 	// Latest is the newest version that this binary reads and writes. A new cluster starts at it.
 	Latest = released + syntheticCount
 	// Oldest is the oldest version that this binary writes. It reads the stored data of all earlier ones.
@@ -40,7 +42,8 @@ var table = [released + 1]Formats{
 	1: {Protocol: 2, Entry: 2, Checkpoint: 2},                     // 6646bba
 	2: {Protocol: 3, Entry: 3, Checkpoint: 3, Backup: 1},          // a3c38c8
 	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2}, // 6d71639
-	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3},
+	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3}, // 3ff4562
+	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

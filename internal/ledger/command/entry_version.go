@@ -9,6 +9,8 @@ const (
 	EntryVersion3 byte = 3
 	// EntryVersion4 is the version of the third release, 6d71639.
 	EntryVersion4 byte = 4
-	// EntryVersion5 is the version of new entries.
+	// EntryVersion5 is the version of the fourth release, 3ff4562, and of new entries until an upgrade from it is finalized.
 	EntryVersion5 byte = 5
+	// EntryVersion6 is the version of new entries.
+	EntryVersion6 byte = 6
 )

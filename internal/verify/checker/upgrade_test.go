@@ -124,12 +124,9 @@ func requireRefusalOfMixedReleases(t *testing.T, cluster *localcluster.Cluster, 
 
 // rollingReleases lists the released commits from which this one can be installed node by node: those with the same cluster
 // version, or the one before it.
-var rollingReleases = []string{}
+var rollingReleases = []string{"3ff4562"}
 
 func TestRollingUpgradeFromEachReleaseKeepsEveryPromise(t *testing.T) {
-	if len(rollingReleases) == 0 {
-		t.Skip("no earlier release has a cluster version")
-	}
 	for _, commit := range rollingReleases {
 		t.Run(commit, func(t *testing.T) {
 			var releasedBinary string
