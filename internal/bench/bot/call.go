@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -30,6 +31,9 @@ type call struct {
 	order order
 	// arrival is set for the calls that bring a player online.
 	arrival *arrival
+	// submitTime is set if traceKey is.
+	traceKey   tracing.Key
+	submitTime int64
 }
 
 // errorKey is a key of process.errorCounts.
@@ -84,6 +88,8 @@ func (c *call) submit() {
 	}
 	if err := c.host.client.Submit(&c.host.builder.request, c); err != nil {
 		c.finish(Refused, &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: err.Error()}, nil)
+	} else {
+		c.traceSubmission()
 	}
 }
 
@@ -150,6 +156,9 @@ func (c *call) finish(outcome Outcome, failure *meridianv1.Error, response *meri
 		c.applyResult(response.GetAction())
 	case outcome == Succeeded && response != nil:
 		c.applyView(response.Read.Accounts[0])
+	}
+	if c.traceKey != 0 && outcome <= Rejected {
+		c.traceResult()
 	}
 	h.writeSample(&c.Sample)
 	h.freeCalls = append(h.freeCalls, c)

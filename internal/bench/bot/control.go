@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -21,6 +22,9 @@ type Spec struct {
 	ServiceClients []ServiceClient
 	// RecordPath and SamplePath are the files that the process creates. RecordPath may be empty.
 	RecordPath, SamplePath string
+	// TracePath receives, at the end of the run, the events of the actions whose keys are divisible by TraceDivisor, unless that is 0.
+	TracePath    string
+	TraceDivisor tracing.Key
 	// ProfilePath, if not empty, receives a CPU profile of the run.
 	ProfilePath string
 	// Replacement is set if the process replaces a failed one in the middle of a run.

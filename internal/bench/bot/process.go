@@ -71,6 +71,7 @@ type process struct {
 	killItemCount, killDrawCount int
 	freeCalls                    []*call
 	sampleBuffer                 [SampleBytes]byte
+	traceEvents                  []byte
 	status                       Status
 	errorCounts                  map[errorKey]int64
 }
@@ -140,7 +141,7 @@ func (p *process) run(ctx context.Context, output *json.Encoder, reserveMemory f
 		return err
 	}
 	err = p.waitUntil(ctx, p.isFinished)
-	if err = errors.Join(err, stopProfile()); err != nil {
+	if err = errors.Join(err, stopProfile(), p.writeTraceEvents()); err != nil {
 		return err
 	}
 	status := p.getStatus()

@@ -23,8 +23,8 @@ const recordSuffix = ".record"
 // botProcess is one `meridian bot` child.
 type botProcess struct {
 	assignment
-	recordPath, samplePath string
-	handle                 *os.Process
+	recordPath, samplePath, tracePath string
+	handle                            *os.Process
 
 	inputMutex sync.Mutex
 	input      *json.Encoder
@@ -45,7 +45,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 	name := fmt.Sprintf("bot-%d-%d", r.workers.index, len(r.bots))
 	path := filepath.Join(r.directories.records, name)
 	process := &botProcess{
-		assignment: load, recordPath: path + recordSuffix, samplePath: path + ".samples",
+		assignment: load, recordPath: path + recordSuffix, samplePath: path + ".samples", tracePath: path + ".stages",
 		online: make(chan struct{}), exited: make(chan struct{}),
 	}
 	if r.SkipVerification {
@@ -56,6 +56,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,
 		Locations: load.locations, ServiceClients: load.serviceClients,
 		RecordPath: process.recordPath, SamplePath: process.samplePath, Replacement: replacement,
+		TracePath: process.tracePath, TraceDivisor: r.stages.divisor,
 	}
 	if r.ProfileDirectory != "" {
 		spec.ProfilePath = filepath.Join(r.ProfileDirectory, name+".cpu.pprof")

@@ -53,6 +53,10 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 	var report *Report
 	if r.workers.index == 0 {
 		report = r.buildReport(total, faultReports, status)
+		if err := r.stages.addBotEvents(r.listBots()); err != nil {
+			return nil, err
+		}
+		report.Stages = r.stages.buildReport(r.startTime)
 		if err := r.completeReport(ctx, report); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,9 @@ func (r *Report) PrintCalls(output io.Writer) error {
 		}
 	}
 	fmt.Fprintln(table)
+	if r.Stages != nil {
+		r.Stages.printRows(table)
+	}
 	for _, name := range workload.SortKeys(r.ErrorCounts) {
 		fmt.Fprintf(table, "%d %s\n", r.ErrorCounts[name], name)
 	}

@@ -73,6 +73,9 @@ type Report struct {
 	// NotificationReport is nil without Options.WithNotifications.
 	*NotificationReport
 
+	// Stages is nil if no sampled action was answered.
+	Stages *StageReport `json:"stages,omitempty"`
+
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`
 	Faults   []FaultReport         `json:"faults,omitempty"`

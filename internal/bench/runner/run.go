@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -43,6 +44,7 @@ type run struct {
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
 	counters              counterMeter
+	stages                stageMeter
 	// roundTrips holds the network's round trips during the run.
 	roundTrips histogram
 	// progress has the Windows of the calls that have ended so far, if isSearchStep.
@@ -92,6 +94,9 @@ func (r *run) execute(ctx context.Context) (report *Report, err error) {
 		err = errors.Join(err, r.release(err != nil))
 	}()
 	r.world = workload.NewWorld(r.Workload)
+	if actionCount, _ := r.Workload.CountCalls(); r.workers.index == 0 {
+		r.stages.divisor, r.stages.traces = bot.ComputeTraceDivisor(actionCount), map[tracing.Key]*tracing.Trace{}
+	}
 	if r.directories, err = createDirectories(r.Options); err != nil {
 		return nil, err
 	}
@@ -201,6 +206,11 @@ func (r *run) applyLoad(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.monitor(groupContext) })
 	if r.workers.index == 0 {
+		stopStageMeter, err := r.startStageMeter(ctx)
+		if err != nil {
+			return err
+		}
+		defer stopStageMeter()
 		group.Go(func() error { return r.meterCounters(groupContext) })
 		group.Go(func() error { return r.meterRoundTrips(groupContext) })
 	}

@@ -23,6 +23,7 @@ type applier struct {
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
 	digests      digestExchange
+	commitTimes  commitTimes
 	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
 	held         heldEntries
 	isCatchingUp bool
@@ -174,6 +175,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 			batch.addEntry(entry, slot.location, isLagging || isPlaceholder(entry))
 		}
 	}
+	g.recordCommitTime(entries)
 	batch.lastIndex = g.dispatched.index
 	batch.totalBytes += addedBytes
 	a.held.totalBytes += addedBytes

@@ -323,6 +323,7 @@ func (g *group) storeEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 		for index, entry := range entries {
 			g.log.appendEntry(entry, locations[index])
 		}
+		g.recordSyncTime(entries)
 		g.log.trimCache(g.getLastUnneededIndex(), g.host.tuning.EntryCacheBytes)
 		g.deliverResponses(responses)
 	}, records...)

@@ -149,6 +149,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.collectNotifications()
 	s.finishEntryDigest()
 	if s.leadership != 0 {
+		s.traceExecution(index, data, startTime)
 		s.sendReturnPaths()
 		s.transmitter.Flush()
 		s.runReadyQueries()

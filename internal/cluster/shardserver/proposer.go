@@ -126,6 +126,7 @@ func (s *Server) submitCalls(calls []routing.Call) {
 	p := s.proposer
 	var refused, reservations []routing.Call
 	now := s.options.Runtime.MonotonicTime()
+	s.traceCalls(calls, now)
 	p.mutex.Lock()
 	status := routing.StatusOverloaded
 	if p.leadership == 0 {
@@ -179,6 +180,7 @@ func (p *proposer) answerCall(call routing.Call, status routing.Status, payload 
 
 // ReceivePacket implements routing.Server.
 func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
+	s.tracePacket(packet)
 	p := s.proposer
 	p.mutex.Lock()
 	isLeader = p.leadership != 0
@@ -320,6 +322,7 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 	p.proposedReads = append(p.proposedReads, p.reads...)
 	p.reads = slices.Delete(p.reads, 0, len(p.reads))
 	p.bulkThrottle.noteEntry(calls, p.server.options.Runtime.MonotonicTime())
+	p.server.traceProposal(entry)
 	p.server.group.Propose(p.leadership, entry)
 	p.hasProposed = true
 	return expired

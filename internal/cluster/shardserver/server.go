@@ -14,6 +14,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -62,6 +63,8 @@ type Options struct {
 	// History holds the sizes and the cache of each history log. The server sets its other fields.
 	History history.Options
 	Logger  *slog.Logger
+	// Tracer may be nil. Its clock is Runtime.MonotonicTime.
+	Tracer *tracing.Tracer
 	// OnSplit creates the local replica of a new shard, which may rename child.Directory, and calls done
 	// once that is durable or is not needed. After a restart it may be called again for the same child.
 	// It runs on any goroutine.

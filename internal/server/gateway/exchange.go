@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
@@ -67,8 +68,10 @@ type exchange struct {
 	isFlushDue          bool
 	isInputEnded        bool
 	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
-	isRouted  bool
-	pushed    pushedOutput
+	isRouted bool
+	pushed   pushedOutput
+	// traceKeys holds the sampled actions whose responses are in output.
+	traceKeys []tracing.Key
 	admission admission.Connection
 }
 
@@ -82,6 +85,7 @@ type pendingRequest struct {
 	tag        uint64
 	ticket     admission.Ticket
 	batchIndex uint32
+	traceKey   tracing.Key
 }
 
 type pendingBatch struct {
@@ -136,7 +140,7 @@ func (e *exchange) admitRequest(batchIndex uint32, request *admission.Request, e
 	defer e.mutex.Unlock()
 	ticket, decision := e.admission.AdmitRequest(request, encoded, e.batches.elements[batchIndex].value.arrivalTime)
 	if decision == admission.DecisionStart {
-		return e.addPendingRequest(pendingRequest{request.Tag, ticket, batchIndex}), decision
+		return e.addPendingRequest(pendingRequest{tag: request.Tag, ticket: ticket, batchIndex: batchIndex}), decision
 	}
 	if decision == admission.DecisionQueue {
 		e.queuedCount++
@@ -199,6 +203,9 @@ func (e *exchange) finishRequest(token uint64, response []byte, isAnswered bool)
 	} else if !e.admission.FinishRequest(&request.ticket, batch.arrivalTime+batch.queueDelay, len(response)) {
 		e.gateway.counters.overloadedCount.Add(1)
 		response = unreadOutputResponse
+	}
+	if request.traceKey != 0 {
+		e.traceResult(request.traceKey)
 	}
 	e.appendResponse(request.tag, response)
 	e.releaseBatch(request.batchIndex)
@@ -287,6 +294,7 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	if e.isRouted && len(e.output) > 0 && e.gateway.messageRate.isBusy.Load() {
 		e.output = wire.AppendVarintField(e.output, wire.IsBusyField, 1)
 	}
+	e.traceKeys = e.gateway.traceStage(e.traceKeys, tracing.StageLinger)
 	output, e.isLingering, e.isFlushDue = e.output, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	e.takenBytes = len(output)

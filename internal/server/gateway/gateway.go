@@ -18,6 +18,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -64,6 +65,8 @@ type Options struct {
 	// IsCatchingUp, if set, is true while the node applies the entries that it missed. It then answers no pings.
 	IsCatchingUp func() bool
 	Logger       *slog.Logger
+	// Tracer may be nil. Its clock is Runtime.MonotonicTime.
+	Tracer *tracing.Tracer
 	// Budgets bounds the memory of requests and responses. The zero value means admission.DefaultBudgets.
 	Budgets admission.Budgets
 	// FeedMemoryBytes bounds the large transactions that feeds hold. The default is 1 GiB.

@@ -79,7 +79,7 @@ func (s *submission) addDequeuedBatch(requests []admission.QueuedRequest) {
 			s.overloadedCount++
 			e.refuseRequest(queued.Tag, queueDelayResponse)
 		default:
-			token := e.startQueuedRequest(pendingRequest{queued.Tag, queued.Ticket, s.batchIndex})
+			token := e.startQueuedRequest(pendingRequest{tag: queued.Tag, ticket: queued.Ticket, batchIndex: s.batchIndex})
 			if s.arrivalTime = queued.ArrivalTime; e.ctx.Err() == nil {
 				s.startEncodedRequest(queued.Encoded, &queued.Request, token, now)
 			} else {

@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
@@ -38,6 +39,8 @@ type submission struct {
 	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
 	payloads []byte
 	calls    []routing.Call
+	// traceKeys holds the sampled actions among calls.
+	traceKeys []tracing.Key
 	// dequeued is the scratch space of releaseRequests.
 	dequeued []admission.QueuedRequest
 }
@@ -210,6 +213,9 @@ func (s *submission) startEncodedRequest(encoded []byte, description *admission.
 // startRequest starts the query or adds the call of an admitted request.
 func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64, now time.Duration) {
 	e, deadline := s.exchange, s.arrivalTime+description.Timeout
+	if key := tracing.MakeKey(request.GetAction().GetRequestId()); key != 0 {
+		s.traceStart(key, token, now)
+	}
 	if isQuery(request) {
 		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
 	} else if subscribe, isSubscribe := request.Body.(*meridianv1.Request_Subscribe); isSubscribe {
@@ -263,6 +269,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 
 // submitCalls copies the payloads into one allocation, because the router and the shards keep them.
 func (s *submission) submitCalls() {
+	s.traceKeys = s.gateway.traceStage(s.traceKeys, tracing.StageGateway)
 	if len(s.calls) == 0 {
 		return
 	}

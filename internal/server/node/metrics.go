@@ -13,6 +13,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -29,6 +30,7 @@ type metricsCollector struct {
 	archiver *archive.Archiver
 	gateway  *gateway.Gateway
 	hub      *notification.Hub
+	tracer   *tracing.Tracer
 }
 
 func (c *metricsCollector) newHandler() http.Handler {
@@ -44,6 +46,7 @@ func (c *metricsCollector) Describe(chan<- *prometheus.Desc) {}
 func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	host := c.core.Host().Status()
 	c.collectNode(metricWriter{metrics: metrics}, host)
+	collectStages(metrics, c.tracer)
 	for _, group := range host.Groups {
 		writer := metricWriter{metrics, prometheus.Labels{"group": strconv.Itoa(int(group.Group))}}
 		if group.Group == replica.TopologyGroupID {

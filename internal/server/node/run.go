@@ -24,6 +24,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/base/durable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -57,6 +58,7 @@ type process struct {
 	authority *auth.Authority
 	verifier  *auth.Verifier
 	runtime   *platform.System
+	tracer    *tracing.Tracer
 	transport *transport.Transport
 	lineages  *lineage.Registry
 	addresses *addressBook
@@ -213,6 +215,7 @@ func (p *process) start(ctx context.Context) error {
 		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: p.identifyPeer, Logger: p.logger,
 	}
 	p.runtime = platform.NewSystem(p.fail)
+	p.tracer = tracing.NewTracer(p.runtime.MonotonicTime)
 	transportOptions.ClusterVersion, transportOptions.OnOutdated = p.runtime.ClusterVersion(), p.fail
 	if err := p.verifyBinary(ctx, transportOptions); err != nil {
 		return err
@@ -266,7 +269,7 @@ func (p *process) openCore() (err error) {
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
 		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
 		ResidentBytes:    budget.residentBytes,
-		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier},
+		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
@@ -22,8 +23,8 @@ func (p *process) openGateway(config *tls.Config) {
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		GetSlotMap: cluster.GetSlotMap,
-		Cluster:    cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
+		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer,
+		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
@@ -39,9 +40,10 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterAdminServer(operators, admin)
 	meridianv1.RegisterBackupsServer(operators, newGatedBackups(p.core))
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
-	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, hub: hub}
+	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, hub: hub, tracer: p.tracer}
 	p.served.Store(metrics)
 	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
+	p.gateway.Handle("GET "+tracing.Path, meridianv1.Role_ROLE_OPERATOR, p.tracer)
 	// The console's files hold no data. Its pages call the API with the viewer's own token.
 	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler(func() console.NodeInfo {
 		return console.NodeInfo{ClusterID: p.authority.ClusterID(), NodeID: p.identity.Node, IsReady: p.isReady()}
