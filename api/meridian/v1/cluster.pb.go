@@ -481,6 +481,87 @@ func (x *SplitShardResponse) GetNewShard() uint32 {
 	return 0
 }
 
+type SetPlacementPolicyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A changed copy of ClusterStatus.policy. The call fails if its version is not the present one, unless nothing else differs.
+	Policy        *PlacementPolicy `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPlacementPolicyRequest) Reset() {
+	*x = SetPlacementPolicyRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPlacementPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPlacementPolicyRequest) ProtoMessage() {}
+
+func (x *SetPlacementPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPlacementPolicyRequest.ProtoReflect.Descriptor instead.
+func (*SetPlacementPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetPlacementPolicyRequest) GetPolicy() *PlacementPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type SetPlacementPolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPlacementPolicyResponse) Reset() {
+	*x = SetPlacementPolicyResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPlacementPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPlacementPolicyResponse) ProtoMessage() {}
+
+func (x *SetPlacementPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPlacementPolicyResponse.ProtoReflect.Descriptor instead.
+func (*SetPlacementPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
 type AcceptClockStepRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NodeUsage.pending_clock_step_ns, within 5 s. The call fails if another step is pending.
@@ -491,7 +572,7 @@ type AcceptClockStepRequest struct {
 
 func (x *AcceptClockStepRequest) Reset() {
 	*x = AcceptClockStepRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +584,7 @@ func (x *AcceptClockStepRequest) String() string {
 func (*AcceptClockStepRequest) ProtoMessage() {}
 
 func (x *AcceptClockStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +597,7 @@ func (x *AcceptClockStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockStepRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockStepRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptClockStepRequest) GetStepNs() int64 {
@@ -534,7 +615,7 @@ type AcceptClockStepResponse struct {
 
 func (x *AcceptClockStepResponse) Reset() {
 	*x = AcceptClockStepResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +627,7 @@ func (x *AcceptClockStepResponse) String() string {
 func (*AcceptClockStepResponse) ProtoMessage() {}
 
 func (x *AcceptClockStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +640,7 @@ func (x *AcceptClockStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockStepResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockStepResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type CreateJoinTokenRequest struct {
@@ -572,7 +653,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +665,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +678,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
@@ -616,7 +697,7 @@ type CreateJoinTokenResponse struct {
 
 func (x *CreateJoinTokenResponse) Reset() {
 	*x = CreateJoinTokenResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +709,7 @@ func (x *CreateJoinTokenResponse) String() string {
 func (*CreateJoinTokenResponse) ProtoMessage() {}
 
 func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +722,7 @@ func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateJoinTokenResponse) GetToken() string {
@@ -661,7 +742,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +754,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +767,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordBackupRequest) GetAgeMs() uint64 {
@@ -704,7 +785,7 @@ type RecordBackupResponse struct {
 
 func (x *RecordBackupResponse) Reset() {
 	*x = RecordBackupResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +797,7 @@ func (x *RecordBackupResponse) String() string {
 func (*RecordBackupResponse) ProtoMessage() {}
 
 func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +810,7 @@ func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -741,7 +822,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +834,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +847,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
@@ -784,7 +865,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +877,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +890,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type VerifyBinaryResponse struct {
@@ -820,7 +901,7 @@ type VerifyBinaryResponse struct {
 
 func (x *VerifyBinaryResponse) Reset() {
 	*x = VerifyBinaryResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +913,7 @@ func (x *VerifyBinaryResponse) String() string {
 func (*VerifyBinaryResponse) ProtoMessage() {}
 
 func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +926,7 @@ func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBinaryResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBinaryResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type JoinRequest struct {
@@ -864,7 +945,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +957,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +970,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -942,7 +1023,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1035,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1048,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -1006,7 +1087,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1099,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1112,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type ClusterStatus struct {
@@ -1063,14 +1144,15 @@ type ClusterStatus struct {
 	// The cluster version whose formats the nodes write.
 	ActiveVersion uint32 `protobuf:"varint,30,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
-	RequiredVersion uint32 `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	RequiredVersion uint32           `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	Policy          *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1164,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1177,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1210,6 +1292,13 @@ func (x *ClusterStatus) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetPolicy() *PlacementPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1228,7 +1317,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1329,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1342,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1328,14 +1417,17 @@ type GroupStatus struct {
 	// The nodes that should hold the voters, the preferred leader first.
 	Placement []uint32 `protobuf:"varint,9,rep,packed,name=placement,proto3" json:"placement,omitempty"`
 	// The leader has not begun to serve, or has applied no entry for 2 s.
-	Stalled       bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Unset without a leader.
+	Load          *ShardLoad       `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	LastChange    *PlacementChange `protobuf:"bytes,71,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1439,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1452,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1433,6 +1525,20 @@ func (x *GroupStatus) GetStalled() bool {
 	return false
 }
 
+func (x *GroupStatus) GetLoad() *ShardLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetLastChange() *PlacementChange {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Node      uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1448,7 +1554,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1566,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1579,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1536,7 +1642,10 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"1\n" +
 	"\x12SplitShardResponse\x12\x1b\n" +
-	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"1\n" +
+	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"Q\n" +
+	"\x19SetPlacementPolicyRequest\x124\n" +
+	"\x06policy\x18\x01 \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x1c\n" +
+	"\x1aSetPlacementPolicyResponse\"1\n" +
 	"\x16AcceptClockStepRequest\x12\x17\n" +
 	"\astep_ns\x18\x01 \x01(\x03R\x06stepNs\"\x19\n" +
 	"\x17AcceptClockStepResponse\"C\n" +
@@ -1562,7 +1671,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\x8b\x05\n" +
+	"\x10GetStatusRequest\"\xc1\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1581,7 +1690,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\x12!\n" +
 	"\fformation_id\x18\x14 \x01(\tR\vformationId\x12%\n" +
 	"\x0eactive_version\x18\x1e \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\"\xbc\x02\n" +
+	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x124\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\xbc\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -1591,7 +1701,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x12/\n" +
-	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xc7\x02\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xb2\x03\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1604,7 +1714,10 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\b \x03(\v2\x1a.meridian.v1.ReplicaStatusR\breplicas\x12\x1c\n" +
 	"\tplacement\x18\t \x03(\rR\tplacement\x12\x18\n" +
 	"\astalled\x18\n" +
-	" \x01(\bR\astalled\"\xad\x01\n" +
+	" \x01(\bR\astalled\x12*\n" +
+	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12=\n" +
+	"\vlast_change\x18G \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
+	"lastChange\"\xad\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1621,12 +1734,13 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xec\x04\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xd3\x05\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
-	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
+	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12e\n" +
+	"\x12SetPlacementPolicy\x12&.meridian.v1.SetPlacementPolicyRequest\x1a'.meridian.v1.SetPlacementPolicyResponse\x12\\\n" +
 	"\x0fAcceptClockStep\x12#.meridian.v1.AcceptClockStepRequest\x1a$.meridian.v1.AcceptClockStepResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
 	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse\x12\\\n" +
@@ -1650,82 +1764,93 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_meridian_v1_cluster_proto_goTypes = []any{
-	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
-	(*PeerAddresses)(nil),           // 1: meridian.v1.PeerAddresses
-	(*PeerAddress)(nil),             // 2: meridian.v1.PeerAddress
-	(*SetNodeStateRequest)(nil),     // 3: meridian.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),    // 4: meridian.v1.SetNodeStateResponse
-	(*ConfirmDiskRequest)(nil),      // 5: meridian.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),     // 6: meridian.v1.ConfirmDiskResponse
-	(*SplitShardRequest)(nil),       // 7: meridian.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),      // 8: meridian.v1.SplitShardResponse
-	(*AcceptClockStepRequest)(nil),  // 9: meridian.v1.AcceptClockStepRequest
-	(*AcceptClockStepResponse)(nil), // 10: meridian.v1.AcceptClockStepResponse
-	(*CreateJoinTokenRequest)(nil),  // 11: meridian.v1.CreateJoinTokenRequest
-	(*CreateJoinTokenResponse)(nil), // 12: meridian.v1.CreateJoinTokenResponse
-	(*RecordBackupRequest)(nil),     // 13: meridian.v1.RecordBackupRequest
-	(*RecordBackupResponse)(nil),    // 14: meridian.v1.RecordBackupResponse
-	(*FinalizeUpgradeRequest)(nil),  // 15: meridian.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 16: meridian.v1.FinalizeUpgradeResponse
-	(*VerifyBinaryResponse)(nil),    // 17: meridian.v1.VerifyBinaryResponse
-	(*JoinRequest)(nil),             // 18: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 19: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 20: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 21: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 22: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 23: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 24: meridian.v1.ReplicaStatus
-	(*Topology)(nil),                // 25: meridian.v1.Topology
-	(NodeState)(0),                  // 26: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 27: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),              // 28: meridian.v1.NodeBinary
-	(*NodeUsage)(nil),               // 29: meridian.v1.NodeUsage
+	(ReplicaHealth)(0),                 // 0: meridian.v1.ReplicaHealth
+	(*PeerAddresses)(nil),              // 1: meridian.v1.PeerAddresses
+	(*PeerAddress)(nil),                // 2: meridian.v1.PeerAddress
+	(*SetNodeStateRequest)(nil),        // 3: meridian.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),       // 4: meridian.v1.SetNodeStateResponse
+	(*ConfirmDiskRequest)(nil),         // 5: meridian.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),        // 6: meridian.v1.ConfirmDiskResponse
+	(*SplitShardRequest)(nil),          // 7: meridian.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),         // 8: meridian.v1.SplitShardResponse
+	(*SetPlacementPolicyRequest)(nil),  // 9: meridian.v1.SetPlacementPolicyRequest
+	(*SetPlacementPolicyResponse)(nil), // 10: meridian.v1.SetPlacementPolicyResponse
+	(*AcceptClockStepRequest)(nil),     // 11: meridian.v1.AcceptClockStepRequest
+	(*AcceptClockStepResponse)(nil),    // 12: meridian.v1.AcceptClockStepResponse
+	(*CreateJoinTokenRequest)(nil),     // 13: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil),    // 14: meridian.v1.CreateJoinTokenResponse
+	(*RecordBackupRequest)(nil),        // 15: meridian.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),       // 16: meridian.v1.RecordBackupResponse
+	(*FinalizeUpgradeRequest)(nil),     // 17: meridian.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 18: meridian.v1.FinalizeUpgradeResponse
+	(*VerifyBinaryResponse)(nil),       // 19: meridian.v1.VerifyBinaryResponse
+	(*JoinRequest)(nil),                // 20: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),               // 21: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),           // 22: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),              // 23: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),                 // 24: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),                // 25: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),              // 26: meridian.v1.ReplicaStatus
+	(*Topology)(nil),                   // 27: meridian.v1.Topology
+	(NodeState)(0),                     // 28: meridian.v1.NodeState
+	(*PlacementPolicy)(nil),            // 29: meridian.v1.PlacementPolicy
+	(*NodeLocation)(nil),               // 30: meridian.v1.NodeLocation
+	(*NodeBinary)(nil),                 // 31: meridian.v1.NodeBinary
+	(*NodeUsage)(nil),                  // 32: meridian.v1.NodeUsage
+	(*ShardLoad)(nil),                  // 33: meridian.v1.ShardLoad
+	(*PlacementChange)(nil),            // 34: meridian.v1.PlacementChange
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	25, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
-	26, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	27, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	28, // 4: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
-	25, // 5: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	22, // 6: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	23, // 7: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	23, // 8: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	27, // 9: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	26, // 10: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	29, // 11: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	28, // 12: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
-	24, // 13: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0,  // 14: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	20, // 15: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	3,  // 16: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	5,  // 17: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	7,  // 18: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 19: meridian.v1.Admin.AcceptClockStep:input_type -> meridian.v1.AcceptClockStepRequest
-	11, // 20: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	13, // 21: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	15, // 22: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
-	28, // 23: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
-	18, // 24: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 25: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	21, // 26: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 27: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 28: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 29: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 30: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
-	12, // 31: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	14, // 32: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	16, // 33: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
-	17, // 34: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
-	19, // 35: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 36: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	27, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	28, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	29, // 3: meridian.v1.SetPlacementPolicyRequest.policy:type_name -> meridian.v1.PlacementPolicy
+	30, // 4: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	31, // 5: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
+	27, // 6: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	24, // 7: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	25, // 8: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	25, // 9: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	29, // 10: meridian.v1.ClusterStatus.policy:type_name -> meridian.v1.PlacementPolicy
+	30, // 11: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	28, // 12: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	32, // 13: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	31, // 14: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
+	26, // 15: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	33, // 16: meridian.v1.GroupStatus.load:type_name -> meridian.v1.ShardLoad
+	34, // 17: meridian.v1.GroupStatus.last_change:type_name -> meridian.v1.PlacementChange
+	0,  // 18: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	22, // 19: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 20: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 21: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 22: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 23: meridian.v1.Admin.SetPlacementPolicy:input_type -> meridian.v1.SetPlacementPolicyRequest
+	11, // 24: meridian.v1.Admin.AcceptClockStep:input_type -> meridian.v1.AcceptClockStepRequest
+	13, // 25: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	15, // 26: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	17, // 27: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
+	31, // 28: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
+	20, // 29: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 30: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	23, // 31: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 32: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 33: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 34: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 35: meridian.v1.Admin.SetPlacementPolicy:output_type -> meridian.v1.SetPlacementPolicyResponse
+	12, // 36: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
+	14, // 37: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	16, // 38: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	18, // 39: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
+	19, // 40: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
+	21, // 41: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 42: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -1740,7 +1865,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

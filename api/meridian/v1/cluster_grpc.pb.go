@@ -127,13 +127,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_SetNodeState_FullMethodName    = "/meridian.v1.Admin/SetNodeState"
-	Admin_ConfirmDisk_FullMethodName     = "/meridian.v1.Admin/ConfirmDisk"
-	Admin_SplitShard_FullMethodName      = "/meridian.v1.Admin/SplitShard"
-	Admin_AcceptClockStep_FullMethodName = "/meridian.v1.Admin/AcceptClockStep"
-	Admin_CreateJoinToken_FullMethodName = "/meridian.v1.Admin/CreateJoinToken"
-	Admin_RecordBackup_FullMethodName    = "/meridian.v1.Admin/RecordBackup"
-	Admin_FinalizeUpgrade_FullMethodName = "/meridian.v1.Admin/FinalizeUpgrade"
+	Admin_SetNodeState_FullMethodName       = "/meridian.v1.Admin/SetNodeState"
+	Admin_ConfirmDisk_FullMethodName        = "/meridian.v1.Admin/ConfirmDisk"
+	Admin_SplitShard_FullMethodName         = "/meridian.v1.Admin/SplitShard"
+	Admin_SetPlacementPolicy_FullMethodName = "/meridian.v1.Admin/SetPlacementPolicy"
+	Admin_AcceptClockStep_FullMethodName    = "/meridian.v1.Admin/AcceptClockStep"
+	Admin_CreateJoinToken_FullMethodName    = "/meridian.v1.Admin/CreateJoinToken"
+	Admin_RecordBackup_FullMethodName       = "/meridian.v1.Admin/RecordBackup"
+	Admin_FinalizeUpgrade_FullMethodName    = "/meridian.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -150,6 +151,8 @@ type AdminClient interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
+	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.
+	SetPlacementPolicy(ctx context.Context, in *SetPlacementPolicyRequest, opts ...grpc.CallOption) (*SetPlacementPolicyResponse, error)
 	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
 	// fails once no step is pending. A wrong declaration expires orders and tokens at the wrong time, and a step forward
 	// puts the timestamps ahead for good.
@@ -195,6 +198,16 @@ func (c *adminClient) SplitShard(ctx context.Context, in *SplitShardRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitShardResponse)
 	err := c.cc.Invoke(ctx, Admin_SplitShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetPlacementPolicy(ctx context.Context, in *SetPlacementPolicyRequest, opts ...grpc.CallOption) (*SetPlacementPolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetPlacementPolicyResponse)
+	err := c.cc.Invoke(ctx, Admin_SetPlacementPolicy_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +268,8 @@ type AdminServer interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
+	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.
+	SetPlacementPolicy(context.Context, *SetPlacementPolicyRequest) (*SetPlacementPolicyResponse, error)
 	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
 	// fails once no step is pending. A wrong declaration expires orders and tokens at the wrong time, and a step forward
 	// puts the timestamps ahead for good.
@@ -284,6 +299,9 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
+}
+func (UnimplementedAdminServer) SetPlacementPolicy(context.Context, *SetPlacementPolicyRequest) (*SetPlacementPolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPlacementPolicy not implemented")
 }
 func (UnimplementedAdminServer) AcceptClockStep(context.Context, *AcceptClockStepRequest) (*AcceptClockStepResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptClockStep not implemented")
@@ -368,6 +386,24 @@ func _Admin_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SplitShard(ctx, req.(*SplitShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetPlacementPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPlacementPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetPlacementPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetPlacementPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetPlacementPolicy(ctx, req.(*SetPlacementPolicyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -462,6 +498,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShard",
 			Handler:    _Admin_SplitShard_Handler,
+		},
+		{
+			MethodName: "SetPlacementPolicy",
+			Handler:    _Admin_SetPlacementPolicy_Handler,
 		},
 		{
 			MethodName: "AcceptClockStep",

@@ -89,8 +89,10 @@ type NodeLocation struct {
 	// The host and port of its gRPC and HTTP API.
 	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// Two replicas of a group never share a machine or a rack.
-	Machine       string `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
-	Rack          string `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
+	Machine string `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	Rack    string `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
+	// The data center or region of the rack, or empty.
+	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *NodeLocation) GetMachine() string {
 func (x *NodeLocation) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeLocation) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -270,8 +279,11 @@ type NodeUsage struct {
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
 	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cores that the process may use, and how many of them it kept busy in the last second or less.
+	CoreCount     uint32  `protobuf:"varint,70,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	BusyCores     float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -514,6 +526,284 @@ func (x *NodeUsage) GetObsoleteGroups() []uint32 {
 	return nil
 }
 
+func (x *NodeUsage) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetBusyCores() float32 {
+	if x != nil {
+		return x.BusyCores
+	}
+	return 0
+}
+
+// ShardLoad is what a shard's leader measured in the last second or less. It omits bulk work, such as imports.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commands that the shard executed each second, as their coordinator or for another shard.
+	CommandRate float32 `protobuf:"fixed32,1,opt,name=command_rate,json=commandRate,proto3" json:"command_rate,omitempty"`
+	// The reads that it served each second without its log.
+	ReadRate float32 `protobuf:"fixed32,2,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	// The fraction of the time in which it executed entries. A shard uses one core.
+	BusyFraction float32 `protobuf:"fixed32,3,opt,name=busy_fraction,json=busyFraction,proto3" json:"busy_fraction,omitempty"`
+	// The shard's slots, ascending, in ranges of about equal load. A hot slot is a range by itself.
+	Slots         []*SlotLoad `protobuf:"bytes,4,rep,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardLoad) GetCommandRate() float32 {
+	if x != nil {
+		return x.CommandRate
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetReadRate() float32 {
+	if x != nil {
+		return x.ReadRate
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBusyFraction() float32 {
+	if x != nil {
+		return x.BusyFraction
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSlots() []*SlotLoad {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+// SlotLoad is the slots after those of the previous element, up to last_slot.
+type SlotLoad struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LastSlot uint32                 `protobuf:"varint,1,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// Their part of the shard's load, from 0 to 1.
+	Share         float32 `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotLoad) Reset() {
+	*x = SlotLoad{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotLoad) ProtoMessage() {}
+
+func (x *SlotLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotLoad.ProtoReflect.Descriptor instead.
+func (*SlotLoad) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SlotLoad) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *SlotLoad) GetShare() float32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+// PlacementPolicy is what an operator has chosen about the placement of replicas and leaders.
+type PlacementPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The topology version of its last change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Only failures, drains and a change of replica_count move replicas and leaders, and no shard is split automatically.
+	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// No shard is split automatically.
+	SplitsPaused bool `protobuf:"varint,3,opt,name=splits_paused,json=splitsPaused,proto3" json:"splits_paused,omitempty"`
+	// A shard's leader is in the first of these sites in which it has a healthy replica.
+	LeaderSites []string `protobuf:"bytes,4,rep,name=leader_sites,json=leaderSites,proto3" json:"leader_sites,omitempty"`
+	// If not 0, it replaces the replica count with which the cluster was created.
+	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementPolicy) Reset() {
+	*x = PlacementPolicy{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementPolicy) ProtoMessage() {}
+
+func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementPolicy.ProtoReflect.Descriptor instead.
+func (*PlacementPolicy) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlacementPolicy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PlacementPolicy) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *PlacementPolicy) GetSplitsPaused() bool {
+	if x != nil {
+		return x.SplitsPaused
+	}
+	return false
+}
+
+func (x *PlacementPolicy) GetLeaderSites() []string {
+	if x != nil {
+		return x.LeaderSites
+	}
+	return nil
+}
+
+func (x *PlacementPolicy) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+// PlacementChange is the latest decision about a group's replicas, leader or slots.
+type PlacementChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's time, in Unix nanoseconds.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// What changes, and why.
+	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementChange) Reset() {
+	*x = PlacementChange{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementChange) ProtoMessage() {}
+
+func (x *PlacementChange) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementChange.ProtoReflect.Descriptor instead.
+func (*PlacementChange) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PlacementChange) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *PlacementChange) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // DuplicateProcess is a process that ran from a copy of a node's data directory, or from the original after a copy took over.
 type DuplicateProcess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +815,7 @@ type DuplicateProcess struct {
 
 func (x *DuplicateProcess) Reset() {
 	*x = DuplicateProcess{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +827,7 @@ func (x *DuplicateProcess) String() string {
 func (*DuplicateProcess) ProtoMessage() {}
 
 func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +840,7 @@ func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
 func (*DuplicateProcess) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DuplicateProcess) GetNode() uint32 {
@@ -587,13 +877,15 @@ type Topology struct {
 	ActiveVersion uint32 `protobuf:"varint,20,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
 	RequiredVersion uint32 `protobuf:"varint,21,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset until an operator changes it.
+	Policy        *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +897,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +910,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -698,6 +990,13 @@ func (x *Topology) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *Topology) GetPolicy() *PlacementPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 // ClusterSettings is fixed when the cluster is created.
 type ClusterSettings struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +1015,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +1027,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +1040,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -806,7 +1105,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1117,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1130,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -897,7 +1196,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1208,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1221,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -997,14 +1296,15 @@ type GroupRecord struct {
 	// The shard that will take this one's upper slots, until it exists. At most one shard has a child.
 	Child *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
 	// The shard from which this one was split, or 0.
-	Parent        uint32 `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent        uint32           `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
+	LastChange    *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1316,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1329,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1102,6 +1402,13 @@ func (x *GroupRecord) GetParent() uint32 {
 	return 0
 }
 
+func (x *GroupRecord) GetLastChange() *PlacementChange {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
 type InitialVoter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1113,7 +1420,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1432,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1445,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1165,7 +1472,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1484,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1497,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1230,7 +1537,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1549,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1562,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1356,13 +1663,15 @@ type ReplicaReport struct {
 	DamagedMemory bool `protobuf:"varint,30,opt,name=damaged_memory,json=damagedMemory,proto3" json:"damaged_memory,omitempty"`
 	// Only from a leader: the nodes whose digests differ from its own, while no digest has a majority.
 	DisputingNodes []uint32 `protobuf:"varint,31,rep,packed,name=disputing_nodes,json=disputingNodes,proto3" json:"disputing_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only from the leader of a shard.
+	Load          *ShardLoad `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1683,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1696,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1530,6 +1839,13 @@ func (x *ReplicaReport) GetDisputingNodes() []uint32 {
 	return nil
 }
 
+func (x *ReplicaReport) GetLoad() *ShardLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type MemberReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -1547,7 +1863,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1875,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1888,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1651,7 +1967,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1979,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1992,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -1772,6 +2088,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_AwaitVersion
 	//	*TopologyRequest_RecordBackup
 	//	*TopologyRequest_FinalizeUpgrade
+	//	*TopologyRequest_SetPolicy
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1779,7 +2096,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2108,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2121,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -1941,6 +2258,15 @@ func (x *TopologyRequest) GetFinalizeUpgrade() uint32 {
 	return 0
 }
 
+func (x *TopologyRequest) GetSetPolicy() *PlacementPolicy {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_SetPolicy); ok {
+			return x.SetPolicy
+		}
+	}
+	return nil
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -2000,6 +2326,11 @@ type TopologyRequest_FinalizeUpgrade struct {
 	FinalizeUpgrade uint32 `protobuf:"varint,30,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type TopologyRequest_SetPolicy struct {
+	// For the leader: replaces the policy, if that still has this version.
+	SetPolicy *PlacementPolicy `protobuf:"bytes,70,opt,name=set_policy,json=setPolicy,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -2022,6 +2353,8 @@ func (*TopologyRequest_RecordBackup) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_FinalizeUpgrade) isTopologyRequest_Body() {}
 
+func (*TopologyRequest_SetPolicy) isTopologyRequest_Body() {}
+
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
 type MissedSplit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2036,7 +2369,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2381,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2394,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2108,7 +2441,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2453,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2466,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2175,17 +2508,18 @@ var File_meridian_v1_topology_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/topology.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\x86\x01\n" +
+	"\x1ameridian/v1/topology.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\x9a\x01\n" +
 	"\fNodeLocation\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"t\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\"t\n" +
 	"\n" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x81\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xbf\n" +
 	"\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
@@ -2221,10 +2555,31 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
-	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\"I\n" +
+	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12\x1d\n" +
+	"\n" +
+	"core_count\x18F \x01(\rR\tcoreCount\x12\x1d\n" +
+	"\n" +
+	"busy_cores\x18G \x01(\x02R\tbusyCores\"\x9d\x01\n" +
+	"\tShardLoad\x12!\n" +
+	"\fcommand_rate\x18\x01 \x01(\x02R\vcommandRate\x12\x1b\n" +
+	"\tread_rate\x18\x02 \x01(\x02R\breadRate\x12#\n" +
+	"\rbusy_fraction\x18\x03 \x01(\x02R\fbusyFraction\x12+\n" +
+	"\x05slots\x18\x04 \x03(\v2\x15.meridian.v1.SlotLoadR\x05slots\"=\n" +
+	"\bSlotLoad\x12\x1b\n" +
+	"\tlast_slot\x18\x01 \x01(\rR\blastSlot\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share\"\xb0\x01\n" +
+	"\x0fPlacementPolicy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12#\n" +
+	"\rsplits_paused\x18\x03 \x01(\bR\fsplitsPaused\x12!\n" +
+	"\fleader_sites\x18\x04 \x03(\tR\vleaderSites\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"G\n" +
+	"\x0fPlacementChange\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf9\x03\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xaf\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -2236,7 +2591,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13deleted_expire_time\x18\b \x01(\x03R\x11deletedExpireTime\x12(\n" +
 	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\x12%\n" +
 	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\"\x8c\x02\n" +
+	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\x124\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x8c\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2264,7 +2620,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12'\n" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\x12/\n" +
-	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xe6\x02\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xa5\x03\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2277,7 +2633,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\x12.\n" +
 	"\x05child\x18\t \x01(\v2\x18.meridian.v1.GroupRecordR\x05child\x12\x16\n" +
 	"\x06parent\x18\n" +
-	" \x01(\rR\x06parent\"D\n" +
+	" \x01(\rR\x06parent\x12=\n" +
+	"\vlast_change\x18F \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
+	"lastChange\"D\n" +
 	"\fInitialVoter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
@@ -2296,7 +2654,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
 	"\bstopping\x18\x16 \x01(\bR\bstopping\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xaf\x05\n" +
+	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xdb\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2320,7 +2678,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\flacks_backup\x18\x11 \x01(\bR\vlacksBackup\x12#\n" +
 	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\x12%\n" +
 	"\x0edamaged_memory\x18\x1e \x01(\bR\rdamagedMemory\x12'\n" +
-	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\"\xd1\x01\n" +
+	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\x12*\n" +
+	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -2343,7 +2702,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"cache_lost\x18\b \x01(\bR\tcacheLost\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
-	" \x01(\x06R\vechoedStamp\"\x86\x05\n" +
+	" \x01(\x06R\vechoedStamp\"\xc5\x05\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -2361,7 +2720,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rawait_version\x18\n" +
 	" \x01(\bH\x00R\fawaitVersion\x12%\n" +
 	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackup\x12+\n" +
-	"\x10finalize_upgrade\x18\x1e \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
+	"\x10finalize_upgrade\x18\x1e \x01(\rH\x00R\x0ffinalizeUpgrade\x12=\n" +
+	"\n" +
+	"set_policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyH\x00R\tsetPolicyB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
@@ -2395,62 +2756,71 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
 	(*NodeBinary)(nil),       // 2: meridian.v1.NodeBinary
 	(*NodeUsage)(nil),        // 3: meridian.v1.NodeUsage
-	(*DuplicateProcess)(nil), // 4: meridian.v1.DuplicateProcess
-	(*Topology)(nil),         // 5: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 6: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 7: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 8: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 9: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 10: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 11: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 12: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 13: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 14: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 15: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 16: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 17: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 18: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 19: meridian.v1.Credential
+	(*ShardLoad)(nil),        // 4: meridian.v1.ShardLoad
+	(*SlotLoad)(nil),         // 5: meridian.v1.SlotLoad
+	(*PlacementPolicy)(nil),  // 6: meridian.v1.PlacementPolicy
+	(*PlacementChange)(nil),  // 7: meridian.v1.PlacementChange
+	(*DuplicateProcess)(nil), // 8: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 9: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 10: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 11: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 12: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 13: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 14: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 15: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 16: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 17: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 18: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 19: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 20: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 21: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 22: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 23: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	4,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	6,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	8,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	9,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	11, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	7,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 6: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 7: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 8: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	10, // 9: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	9,  // 10: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	19, // 11: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 12: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 13: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	13, // 14: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 15: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	14, // 16: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	5,  // 17: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	12, // 18: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	16, // 19: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	18, // 20: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	8,  // 21: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	8,  // 22: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	19, // 23: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	9,  // 24: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	17, // 25: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	12, // 26: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	5,  // 1: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
+	10, // 2: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	12, // 3: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	13, // 4: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	15, // 5: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	6,  // 6: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
+	11, // 7: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 8: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 9: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 10: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	14, // 11: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	13, // 12: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	7,  // 13: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	23, // 14: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 15: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 16: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	17, // 17: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 18: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	18, // 19: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 20: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	9,  // 21: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	16, // 22: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	20, // 23: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	22, // 24: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	12, // 25: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	12, // 26: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	23, // 27: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	13, // 28: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	21, // 29: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 30: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	16, // 31: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -2459,7 +2829,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[15].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[19].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -2471,6 +2841,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_AwaitVersion)(nil),
 		(*TopologyRequest_RecordBackup)(nil),
 		(*TopologyRequest_FinalizeUpgrade)(nil),
+		(*TopologyRequest_SetPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2478,7 +2849,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
