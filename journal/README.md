@@ -56,6 +56,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Latency at 60,000 actions/s on 8 cores](latency.md)
 - [Stalls and background work](tail-latency.md)
 - [From 200,000 to 300,000 actions/s](tail-at-300000.md)
+- [Timing an action's stages](stages.md)
 - [Runs of the first release on one machine](first-release-runs.md)
 - [Is one machine slower than with the first release?](one-machine-regression.md)
 - [Pacing entries, and the cost of each entry](batching.md)

@@ -50,7 +50,20 @@ func assertCorrect(t *testing.T, report *Report) {
 	}
 }
 
+// assertStagesTimed fails if a stage that every action passes has lost its event.
+func assertStagesTimed(t *testing.T, report *Report) {
+	if report.Stages == nil {
+		t.Fatal("the report has no stages")
+	}
+	for _, name := range []string{"caller", "request", "gateway", "forwarding", "proposer", "sync", "execution", "result", "linger", "response"} {
+		if stages := report.Stages; stages.Median[name]+stages.Slowest[name] <= 0 {
+			t.Errorf("stage %s took no time in %+v", name, stages)
+		}
+	}
+}
+
 func assertPeakMix(t *testing.T, report *Report) {
+	assertStagesTimed(t, report)
 	offeredCount := report.OfferedPerSecond * report.DurationSeconds
 	for name, percent := range loadWorkload(t, "peak").Streams["peak"].Mix {
 		actual, expected := float64(report.ByAction[name].OfferedCount), offeredCount*percent/100
