@@ -71,6 +71,8 @@ const (
 	ServiceLargeReply
 	// ServiceCatchUp is ServiceRaft on the connections of ServiceSnapshot, for the appends to a follower that is far behind.
 	ServiceCatchUp
+	// ServiceHealth carries the delays by which nodes compare themselves, from cluster version 5.
+	ServiceHealth
 )
 
 // HasOwnConnection reports whether the frames of the service are kept off the main connection between two nodes.

@@ -10,8 +10,17 @@ import (
 )
 
 // ListGroupPeers returns the other nodes that hold a replica of a group of node.
-func (s State) ListGroupPeers(node platform.NodeID) (peers []platform.NodeID) {
-	for _, group := range s.Groups {
+func (s State) ListGroupPeers(node platform.NodeID) []platform.NodeID {
+	return listOtherHosts(s.Groups, node)
+}
+
+// ListShardPeers is ListGroupPeers without the topology group.
+func (s State) ListShardPeers(node platform.NodeID) []platform.NodeID {
+	return listOtherHosts(s.Shards(), node)
+}
+
+func listOtherHosts(groups []*meridianv1.GroupRecord, node platform.NodeID) (peers []platform.NodeID) {
+	for _, group := range groups {
 		if isHost(group, uint32(node)) {
 			peers = append(peers, ListHosts(group)...)
 		}

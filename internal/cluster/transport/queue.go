@@ -10,8 +10,8 @@ import (
 const chunkBytes = 32 << 10
 
 var servicesByPriority = []platform.Service{
-	platform.ServiceStamp, platform.ServiceRaft, platform.ServiceDetour, platform.ServiceClock, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
-	platform.ServiceRelay, platform.ServiceCall, platform.ServiceCatchUp, platform.ServiceSnapshot, platform.ServiceLargeReply,
+	platform.ServiceStamp, platform.ServiceRaft, platform.ServiceDetour, platform.ServiceClock, platform.ServiceHealth, platform.ServiceTopology, platform.ServiceChannel,
+	platform.ServiceReply, platform.ServiceRelay, platform.ServiceCall, platform.ServiceCatchUp, platform.ServiceSnapshot, platform.ServiceLargeReply,
 }
 
 // serviceLimits gives, for each service, the bytes that may wait for one peer, and the bytes that one
@@ -21,6 +21,7 @@ var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceStamp:    {4 << 20, 128 << 10},
 	platform.ServiceDetour:   {32 << 20, 1 << 20},
 	platform.ServiceClock:    {4 << 20, 128 << 10},
+	platform.ServiceHealth:   {4 << 20, 128 << 10},
 	platform.ServiceTopology: {4 << 20, 128 << 10},
 	platform.ServiceChannel:  {16 << 20, 256 << 10},
 	platform.ServiceRelay:    {16 << 20, 256 << 10},

@@ -28,7 +28,7 @@ const (
 	MaxFrameBytes      = 64 << 20
 	maxLargeReplyBytes = math.MaxInt32
 
-	serviceCount = int(platform.ServiceCatchUp) + 1
+	serviceCount = int(platform.ServiceHealth) + 1
 	// serviceControl frames hold one of the control bytes.
 	serviceControl platform.Service = 0
 

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/detour"
+	"github.com/dovetailforge/meridian/internal/cluster/health"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -86,6 +87,7 @@ type Core struct {
 	agent     *topology.Agent
 	clock     *clusterclock.Clock
 	detours   *detour.Network
+	health    *health.Table
 	relay     *relay.Network
 	router    *routing.Router
 	host      *replica.Host
@@ -109,6 +111,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	c.clock = clusterclock.New(clusterclock.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger, AcceptsSteps: options.AcceptsClockSteps,
 	})
+	c.health = health.NewTable(health.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
@@ -147,6 +150,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		return nil, err
 	}
 	c.clock.Start()
+	c.health.Start(healthSource{c})
 	c.agent.Start(c.host)
 	return c, nil
 }
@@ -174,6 +178,7 @@ func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 // Close fails the waiting calls, closes the replicas and calls done.
 func (c *Core) Close(done func()) {
 	c.clock.Close()
+	c.health.Close()
 	c.router.Close()
 	c.relay.Close()
 	c.detours.Close()
@@ -199,6 +204,7 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 	}
 	if len(changes.Groups) > 0 {
 		c.detours.WatchLinks(state.ListGroupPeers(c.options.NodeID))
+		c.health.SetPeers(state.ListShardPeers(c.options.NodeID))
 	}
 	for _, group := range changes.Groups {
 		if replica.GroupID(group.Id) != replica.TopologyGroupID {

@@ -1,0 +1,88 @@
+package health
+
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// report is a frame of platform.ServiceHealth. A later release may append fields.
+type report struct {
+	state  State
+	delays Delays
+	// stamp is the sender's time. echo is the last stamp that it received from the destination, or 0, and echoAge how long ago.
+	stamp, echo, echoAge time.Duration
+}
+
+func (r *report) append(buffer []byte) []byte {
+	buffer = append(buffer, byte(r.state))
+	for _, value := range append(r.delays[:], r.stamp, r.echo, r.echoAge) {
+		buffer = codec.AppendUint(buffer, uint64(value))
+	}
+	return buffer
+}
+
+func decodeReport(frame []byte) (decoded report, isValid bool) {
+	reader := codec.NewReader(frame)
+	readDuration := func() time.Duration {
+		value := time.Duration(reader.Uint())
+		if value < 0 {
+			reader.Fail()
+		}
+		return value
+	}
+	decoded.state = State(reader.Byte())
+	for signal := range decoded.delays {
+		decoded.delays[signal] = min(readDuration(), maxHoldTime)
+	}
+	decoded.stamp, decoded.echo, decoded.echoAge = readDuration(), readDuration(), readDuration()
+	return decoded, reader.Err() == nil && decoded.state < stateCount
+}
+
+// peer is a row of the Table. Times are those of Table.getTime.
+type peer struct {
+	id platform.NodeID
+	// report is the latest one. It arrived at receiveTime, which is 0 before the first.
+	report      report
+	receiveTime time.Duration
+	// roundTrip is the latest sample, from roundTripTime. baseline is the least one, and drifts upward.
+	roundTrip, roundTripTime, baseline time.Duration
+}
+
+// recordReport takes received. An echo before startTime is meant for an earlier process of this node.
+func (p *peer) recordReport(received report, now, startTime time.Duration) {
+	// A much earlier stamp is from a new process of the peer.
+	if age := p.report.stamp - received.stamp; age >= 0 && age < maxHoldTime {
+		return
+	}
+	p.report, p.receiveTime = received, now
+	if received.echo < startTime || received.echo > now {
+		return
+	}
+	p.roundTrip = max(0, now-received.echo-received.echoAge)
+	if p.baseline += (now - p.roundTripTime) / baselineDriftDivisor; p.roundTripTime == 0 || p.roundTrip < p.baseline {
+		p.baseline = p.roundTrip
+	}
+	p.roundTripTime = now
+}
+
+func (p *peer) hasReport(now time.Duration) bool { return now-p.receiveTime < reportTimeout }
+
+func (p *peer) getView(now time.Duration) peerView {
+	if !p.hasReport(now) {
+		return peerView{}
+	}
+	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays}
+}
+
+// computeRoundTripDelay returns the RoundTripDelay of a node with these peers, or 0 without a recent sample.
+func computeRoundTripDelay(peers []*peer, now time.Duration) (least time.Duration) {
+	hasSample := false
+	for _, p := range peers {
+		if delay := p.roundTrip - p.baseline; now-p.roundTripTime < reportTimeout && (!hasSample || delay < least) {
+			least, hasSample = delay, true
+		}
+	}
+	return least
+}

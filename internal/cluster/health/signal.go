@@ -1,0 +1,61 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// Signal is one of the delays by which nodes are compared. The numbers are sent to other nodes.
+type Signal uint8
+
+// The signals. A stopped process raises all of them, so the first that is abnormal names the cause.
+const (
+	// SchedulingDelay is the longest time by which a timer was late.
+	SchedulingDelay Signal = 0
+	// SyncTime is the time that a write of the log takes to become durable.
+	SyncTime Signal = 1
+	// ApplyDelay is the wait in the apply queue of the node's median replica, so one hot shard does not raise it.
+	ApplyDelay Signal = 2
+	// RoundTripDelay is the least time by which a round trip to a peer exceeded that link's baseline, so distance does not raise it.
+	RoundTripDelay Signal = 3
+	// SignalCount is the number of signals.
+	SignalCount = 4
+)
+
+// String returns the name of the signal in messages.
+func (s Signal) String() string {
+	return [SignalCount]string{"scheduling delay", "sync time", "apply delay", "round trip delay"}[s]
+}
+
+// Delays holds a value for each Signal.
+type Delays [SignalCount]time.Duration
+
+// delayHistory holds the Delays of the latest windows.
+type delayHistory struct {
+	windows   [historyWindowCount]Delays
+	nextIndex int
+}
+
+func (h *delayHistory) add(delays Delays) {
+	h.windows[h.nextIndex], h.nextIndex = delays, (h.nextIndex+1)%historyWindowCount
+}
+
+func (h *delayHistory) computeMedians() (medians Delays) {
+	for signal := range medians {
+		var values [historyWindowCount]time.Duration
+		for index := range values {
+			values[index] = h.windows[index][signal]
+		}
+		medians[signal] = computeLowerMedian(values[:])
+	}
+	return medians
+}
+
+// computeLowerMedian sorts values. It returns 0 if there are none.
+func computeLowerMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

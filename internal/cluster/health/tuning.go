@@ -1,0 +1,38 @@
+package health
+
+import "time"
+
+// All times derive from windowDuration. journal/slow-nodes.md has the measurements behind the values.
+const (
+	// windowDuration is the least time between two reports. Each window yields one sample of every Signal.
+	windowDuration = 100 * time.Millisecond
+	// meanProbeInterval is the mean period of the timer. The period is random, so that a periodic pause cannot hide between two probes.
+	meanProbeInterval = windowDuration / 5
+	// historyWindowCount is the number of windows whose median a node reports.
+	historyWindowCount = 5
+	// reportTimeout is the age at which a peer's report no longer counts.
+	reportTimeout = 5 * windowDuration
+
+	// slowEvidence is the time in abnormal windows, less that in normal ones, at which a node becomes slow. One window counts
+	// for at most maxWindowEvidence, so two pauses of any length give no verdict.
+	slowEvidence      = 6 * windowDuration
+	maxWindowEvidence = 2 * windowDuration
+
+	// A slow node returns after it has been normal for minHoldTime. That grows by holdFactor, up to maxHoldTime, each time that it
+	// becomes slow again within flapWindow of its return: a node that lacks CPU can look normal without leaders and clients.
+	minHoldTime = 100 * windowDuration
+	holdFactor  = 4
+	maxHoldTime = holdFactor * holdFactor * holdFactor * minHoldTime
+	flapWindow  = 12 * minHoldTime
+
+	// A delay is abnormal if it is above outlierFactor times that of a peer, and exceeds it by the signal's minExcess.
+	outlierFactor = 4
+	// baselineDriftDivisor divides the elapsed time to give the rise of a link's baseline. A lasting change of a route by 50 ms
+	// thus becomes the new distance within 9 minutes.
+	baselineDriftDivisor = 10_000
+)
+
+// minExcess is higher for ApplyDelay because followers apply in batches.
+var minExcess = Delays{
+	SchedulingDelay: windowDuration / 10, SyncTime: windowDuration * 3 / 20, ApplyDelay: windowDuration / 2, RoundTripDelay: windowDuration / 5,
+}

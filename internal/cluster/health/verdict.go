@@ -1,0 +1,120 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// State is a node's judgement of itself. The numbers are sent to other nodes.
+type State uint8
+
+const (
+	// StateNormal is that of a node that may lead and serve clients.
+	StateNormal State = 0
+	// StateSlow is that of a node that is much slower than most of its peers, or was so within minHoldTime.
+	StateSlow State = 1
+	// StateProbation is that of a node that has been normal for minHoldTime, but has relapsed before. It still counts as slow, unless it is needed.
+	StateProbation State = 2
+	stateCount           = 3
+)
+
+// Outlier is a delay of a node that is far above those of most of its peers.
+type Outlier struct {
+	Signal Signal
+	// A majority of the peers has PeerDelay or less.
+	Delay, PeerDelay time.Duration
+}
+
+// Verdict is a State with its cause, which is zero in StateNormal.
+type Verdict struct {
+	State State
+	Cause Outlier
+}
+
+// IsSlow reports whether leaders, clients and relayed frames should avoid the node.
+func (v Verdict) IsSlow() bool { return v.State != StateNormal }
+
+// peerView is what a judge knows of one peer.
+type peerView struct {
+	// hasReport is false if the peer has not reported within reportTimeout. The other fields are then zero.
+	hasReport bool
+	state     State
+	delays    Delays
+}
+
+// findOutlier returns the first signal in which a strict majority of peers is far better than own. A peer that is silent or slow
+// could take no work, so it is not better. At most half of the nodes can therefore be outliers, and none if all are equally busy.
+func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
+	majorityCount := len(peers)/2 + 1
+	var delays []time.Duration
+	for signal := range Signal(SignalCount) {
+		delays = delays[:0]
+		for _, peer := range peers {
+			if peer.hasReport && peer.state != StateSlow {
+				delays = append(delays, peer.delays[signal])
+			}
+		}
+		if len(delays) < majorityCount {
+			break
+		}
+		slices.Sort(delays)
+		if peerDelay := delays[majorityCount-1]; own[signal] > max(outlierFactor*peerDelay, peerDelay+minExcess[signal]) {
+			return Outlier{signal, own[signal], peerDelay}, true
+		}
+	}
+	return Outlier{}, false
+}
+
+// judge turns a node's windows into its Verdict. It reads no clock and does no I/O. The zero value is a normal node.
+type judge struct {
+	verdict  Verdict
+	evidence time.Duration
+	// normalTime is how long a slow node has been normal, of the holdTime that it needs.
+	normalTime, holdTime time.Duration
+	// flapTime is what remains of flapWindow.
+	flapTime time.Duration
+}
+
+// addWindow takes a window of the given duration, in which the node had the delays own.
+func (j *judge) addWindow(duration time.Duration, own Delays, peers []peerView) {
+	weight := min(duration, maxWindowEvidence)
+	outlier, isOutlier := findOutlier(own, peers)
+	if isOutlier {
+		j.evidence = min(j.evidence+weight, slowEvidence)
+	} else {
+		j.evidence = max(j.evidence-weight, 0)
+	}
+	switch {
+	case j.verdict.State == StateNormal:
+		j.flapTime = max(j.flapTime-duration, 0)
+		if j.evidence == slowEvidence {
+			j.startHold(outlier)
+		}
+	case isOutlier && j.evidence > slowEvidence/2:
+		j.verdict, j.normalTime = Verdict{StateSlow, outlier}, 0
+	default:
+		j.continueHold(weight, peers)
+	}
+}
+
+func (j *judge) startHold(cause Outlier) {
+	if j.holdTime = min(holdFactor*j.holdTime, maxHoldTime); j.flapTime == 0 {
+		j.holdTime = minHoldTime
+	}
+	j.verdict, j.normalTime = Verdict{StateSlow, cause}, 0
+}
+
+func (j *judge) continueHold(duration time.Duration, peers []peerView) {
+	if j.normalTime += duration; j.normalTime < minHoldTime {
+		return
+	}
+	unusableCount := 0
+	for _, peer := range peers {
+		if !peer.hasReport || peer.state == StateSlow {
+			unusableCount++
+		}
+	}
+	if j.verdict.State = StateProbation; j.normalTime >= j.holdTime || 2*unusableCount >= len(peers) {
+		j.verdict, j.flapTime = Verdict{}, flapWindow
+	}
+}
