@@ -279,6 +279,8 @@ type NodeUsage struct {
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
 	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	// Set while leaders, clients and relayed frames avoid the node, because it is or was much slower than its peers.
+	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// The cores that the process may use, and how many of them it kept busy in the last second or less.
 	CoreCount     uint32  `protobuf:"varint,70,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	BusyCores     float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
@@ -522,6 +524,13 @@ func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
 func (x *NodeUsage) GetObsoleteGroups() []uint32 {
 	if x != nil {
 		return x.ObsoleteGroups
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
 	}
 	return nil
 }
@@ -804,6 +813,69 @@ func (x *PlacementChange) GetDescription() string {
 	return ""
 }
 
+// Slowness is the latest measurement in which a node was much slower than the nodes that share a shard with it.
+type Slowness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "scheduling delay", "sync time", "apply delay" or "round trip delay".
+	Signal  string `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	DelayUs uint64 `protobuf:"varint,2,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// A majority of those nodes had this delay or less.
+	PeerDelayUs   uint64 `protobuf:"varint,3,opt,name=peer_delay_us,json=peerDelayUs,proto3" json:"peer_delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Slowness) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *Slowness) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
+func (x *Slowness) GetPeerDelayUs() uint64 {
+	if x != nil {
+		return x.PeerDelayUs
+	}
+	return 0
+}
+
 // DuplicateProcess is a process that ran from a copy of a node's data directory, or from the original after a copy took over.
 type DuplicateProcess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -815,7 +887,7 @@ type DuplicateProcess struct {
 
 func (x *DuplicateProcess) Reset() {
 	*x = DuplicateProcess{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +899,7 @@ func (x *DuplicateProcess) String() string {
 func (*DuplicateProcess) ProtoMessage() {}
 
 func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +912,7 @@ func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
 func (*DuplicateProcess) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DuplicateProcess) GetNode() uint32 {
@@ -885,7 +957,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +969,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +982,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -1015,7 +1087,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1099,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1112,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -1105,7 +1177,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1189,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1202,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -1189,14 +1261,16 @@ type NodeRecord struct {
 	// The topology version of the latest request that added the node or set its state.
 	RequestVersion uint64 `protobuf:"varint,10,opt,name=request_version,json=requestVersion,proto3" json:"request_version,omitempty"`
 	// What the node last reported. Unset if it has only run one of the first three releases.
-	Binary        *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	Binary *NodeBinary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The node's last report had a slowness. From cluster version 5.
+	Slow          bool `protobuf:"varint,80,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1282,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1295,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -1280,6 +1354,13 @@ func (x *NodeRecord) GetBinary() *NodeBinary {
 	return nil
 }
 
+func (x *NodeRecord) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type GroupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1304,7 +1385,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1397,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1410,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1420,7 +1501,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1513,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1526,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1472,7 +1553,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1565,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1578,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1537,7 +1618,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1630,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1643,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1671,7 +1752,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1764,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1777,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1863,7 +1944,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1956,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1969,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1967,7 +2048,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2060,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2073,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2096,7 +2177,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2189,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2202,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -2369,7 +2450,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2462,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2475,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2441,7 +2522,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2534,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2547,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2519,7 +2600,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xbf\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xf2\n" +
 	"\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
@@ -2555,7 +2636,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
-	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12\x1d\n" +
+	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x121\n" +
+	"\bslowness\x18P \x01(\v2\x15.meridian.v1.SlownessR\bslowness\x12\x1d\n" +
 	"\n" +
 	"core_count\x18F \x01(\rR\tcoreCount\x12\x1d\n" +
 	"\n" +
@@ -2576,7 +2658,11 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"G\n" +
 	"\x0fPlacementChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"I\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"a\n" +
+	"\bSlowness\x12\x16\n" +
+	"\x06signal\x18\x01 \x01(\tR\x06signal\x12\x19\n" +
+	"\bdelay_us\x18\x02 \x01(\x04R\adelayUs\x12\"\n" +
+	"\rpeer_delay_us\x18\x03 \x01(\x04R\vpeerDelayUs\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xaf\x04\n" +
@@ -2608,7 +2694,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
 	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xaf\x02\n" +
+	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xc3\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2620,7 +2706,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12'\n" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\x12/\n" +
-	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xa5\x03\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12\x12\n" +
+	"\x04slow\x18P \x01(\bR\x04slow\"\xa5\x03\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2756,7 +2843,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -2766,61 +2853,63 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*SlotLoad)(nil),         // 5: meridian.v1.SlotLoad
 	(*PlacementPolicy)(nil),  // 6: meridian.v1.PlacementPolicy
 	(*PlacementChange)(nil),  // 7: meridian.v1.PlacementChange
-	(*DuplicateProcess)(nil), // 8: meridian.v1.DuplicateProcess
-	(*Topology)(nil),         // 9: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 10: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 11: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 12: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 13: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 14: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 15: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 16: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 17: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 18: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 19: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 20: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 21: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 22: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 23: meridian.v1.Credential
+	(*Slowness)(nil),         // 8: meridian.v1.Slowness
+	(*DuplicateProcess)(nil), // 9: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 10: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 11: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 12: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 13: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 14: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 15: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 16: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 17: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 18: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 19: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 20: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 21: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 22: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 23: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 24: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	8,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	5,  // 1: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
-	10, // 2: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	12, // 3: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	13, // 4: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	15, // 5: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	6,  // 6: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	11, // 7: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 8: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 9: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 10: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	14, // 11: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	13, // 12: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	7,  // 13: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	23, // 14: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 15: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 16: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	17, // 17: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 18: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	18, // 19: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 20: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	9,  // 21: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	16, // 22: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	20, // 23: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	22, // 24: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	12, // 25: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	12, // 26: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	23, // 27: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	13, // 28: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	21, // 29: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 30: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	16, // 31: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	8,  // 1: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
+	5,  // 2: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
+	11, // 3: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	13, // 4: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	14, // 5: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	16, // 6: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	6,  // 7: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
+	12, // 8: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 9: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 10: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 11: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	15, // 12: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	14, // 13: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	7,  // 14: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	24, // 15: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 16: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 17: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	18, // 18: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 19: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	19, // 20: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 21: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	10, // 22: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	17, // 23: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	21, // 24: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	23, // 25: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	13, // 26: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	13, // 27: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	24, // 28: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	14, // 29: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	22, // 30: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 31: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	17, // 32: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -2829,7 +2918,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[19].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[20].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -2849,7 +2938,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
