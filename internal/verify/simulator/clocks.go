@@ -17,7 +17,7 @@ const (
 	maxJumpOffset             = 2 * time.Hour
 	maxWrongOffset            = 20 * 365 * 24 * time.Hour
 	commonJumpProbability     = 0.2
-	undecidedStartProbability = 0.1
+	undecidedStartProbability = 0.15
 	// undecidedStartDelay covers the restarts, clusterclock.StartDelay and the elections.
 	undecidedStartDelay = 6 * time.Second
 	undecidedProbeCount = 10

@@ -15,10 +15,10 @@ import (
 // verify resolves every unknown outcome, reads the whole state, audits the stored rows and checks the
 // client record against the history.
 func (l *ledgerSystem) verify() {
-	if l.DrawChance(lastingCutProbability) {
-		l.runLastingCut()
-	} else if l.DrawChance(undecidedStartProbability) {
+	if l.hasUndecidedStart {
 		l.runUndecidedStart()
+	} else if l.DrawChance(lastingCutProbability) {
+		l.runLastingCut()
 	}
 	l.isVerifying = true
 	l.clients.Stop()

@@ -83,11 +83,13 @@ type simulation struct {
 
 	// replicaCount is the size of a placement. If growthCount is not 0, a placement can also have that many more nodes.
 	replicaCount, growthCount int
-	nodes                     []*node
-	system                    system
-	observer                  *logObserver
-	durability                *durability.Checker
-	outputs                   *durability.OutputChecker
+	// hasUndecidedStart is drawn before the first event, so that a change of the simulated code does not change which seeds have one.
+	hasUndecidedStart bool
+	nodes             []*node
+	system            system
+	observer          *logObserver
+	durability        *durability.Checker
+	outputs           *durability.OutputChecker
 
 	counts           map[string]int
 	violation        error
@@ -102,6 +104,7 @@ func Run(options Options) (result Result, violation error) {
 	for index := range s.replicaCount + s.random.IntN(3) {
 		s.addNode(platform.NodeID(index + 1))
 	}
+	s.hasUndecidedStart = options.Target == TargetLedger && s.DrawChance(undecidedStartProbability)
 	switch options.Target {
 	case TargetReplica:
 		s.system = newReplicaSystem(s)
