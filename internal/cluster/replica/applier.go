@@ -20,6 +20,8 @@ type applier struct {
 	// isStopped makes the queued calls return at once, except Close.
 	isStopped    atomic.Bool
 	appliedIndex atomic.Uint64
+	// dispatchedIndex is that of the last dispatched entry that is for the machine.
+	dispatchedIndex atomic.Uint64
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
 	digests      digestExchange
@@ -79,6 +81,9 @@ func (a *applier) Propose(leadership Leadership, data []byte) {
 func (a *applier) ConfirmLeadership(leadership Leadership, done func(confirmed bool)) {
 	a.group.host.inbox.addRead(read{a.group, leadership, done})
 }
+
+// HasEntriesAfter implements Group.
+func (a *applier) HasEntriesAfter(index uint64) bool { return a.dispatchedIndex.Load() > index }
 
 // RequestCheckpoint implements Group.
 func (a *applier) RequestCheckpoint() {
@@ -173,6 +178,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 			g.applyConfigurationChange(entry)
 		case slot.dataBytes > 0:
 			batch.addEntry(entry, slot.location, isLagging || isPlaceholder(entry))
+			a.dispatchedIndex.Store(entry.GetIndex())
 		}
 	}
 	g.recordCommitTime(entries)

@@ -60,6 +60,8 @@ type Group interface {
 	// ConfirmLeadership calls done on the apply queue. With true, a majority has confirmed the period
 	// since this call, and every entry that was committed before this call has been applied.
 	ConfirmLeadership(leadership Leadership, done func(confirmed bool))
+	// HasEntriesAfter reports whether a committed entry with a higher index is on its way to the machine.
+	HasEntriesAfter(index uint64) bool
 	// RequestCheckpoint asks for a SaveCheckpoint call soon, after the one in progress if there is one.
 	RequestCheckpoint()
 	// ReportCorruption tells the host that the machine's files are corrupt. From then on the host starts

@@ -236,6 +236,7 @@ func (b *Backup) resumeChannels() {
 	if b.transmitter != nil && b.transmitter == b.server.transmitter {
 		b.transmitter.SetPaused(false)
 		b.transmitter.Flush()
+		b.server.flushOutput()
 	}
 }
 

@@ -150,10 +150,9 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.finishEntryDigest()
 	if s.leadership != 0 {
 		s.traceExecution(index, data, startTime)
-		s.sendReturnPaths()
 		s.transmitter.Flush()
 		s.runReadyQueries()
-		s.replies.deliver(s.proposer)
+		s.flushOutput()
 	}
 	s.history.Flush()
 	s.proposer.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)

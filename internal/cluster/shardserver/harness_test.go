@@ -39,6 +39,8 @@ type testGroup struct {
 	index       uint64
 	isSaving    bool
 	hasMajority bool
+	// hasBacklog is the result of HasEntriesAfter.
+	hasBacklog  bool
 	loggedBytes int
 	// onCommit, if set, receives each entry.
 	onCommit     func(index uint64, data []byte)
@@ -50,6 +52,7 @@ func (g *testGroup) ScheduleRound(submit func())  { g.queue.PostAfter(commitDela
 func (g *testGroup) ReportCorruption(err error)   { panic(err) }
 func (g *testGroup) ReportLatentDamage(err error) { panic(err) }
 
+func (g *testGroup) HasEntriesAfter(uint64) bool           { return g.hasBacklog }
 func (g *testGroup) ReportDigest(replica.Digest)           {}
 func (g *testGroup) GetDigestStatus() replica.DigestStatus { return g.digestStatus }
 

@@ -62,7 +62,7 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	}
 	clear(calls)
 	s.reads.spareCalls = calls[:0]
-	s.replies.deliver(s.proposer)
+	s.flushOutput()
 }
 
 // serveConfirmedReads serves or parks calls, which it overwrites.
@@ -226,7 +226,7 @@ func (b *barrierSink) DeliverReply(account uint64, status routing.Status, payloa
 			status = routing.StatusNoQuorum
 		}
 		s.replies.addAll(b.parked.calls, status)
-		s.replies.deliver(s.proposer)
+		s.flushOutput()
 	})
 }
 

@@ -87,6 +87,7 @@ func (g *replayGroup) ScheduleRound(submit func())  { g.queue.Post(submit) }
 func (g *replayGroup) ReportCorruption(err error)   { g.runtime.Fatal(err) }
 func (g *replayGroup) ReportLatentDamage(err error) { g.runtime.Fatal(err) }
 
+func (g *replayGroup) HasEntriesAfter(uint64) bool           { return false }
 func (g *replayGroup) ReportDigest(replica.Digest)           {}
 func (g *replayGroup) GetDigestStatus() replica.DigestStatus { return replica.DigestStatus{} }
 

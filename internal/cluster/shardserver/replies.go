@@ -2,6 +2,7 @@ package shardserver
 
 import (
 	"sync"
+	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -12,17 +13,19 @@ import (
 )
 
 const (
-	// maxReplyBytes is the size of one task's replies at which further reads are refused. A read of
+	// maxReplyBytes is the size of a shard's unsent replies at which further reads are refused. A read of
 	// 50 bytes can have a response of 1 MiB, so the limits on the calls do not bound it.
 	maxReplyBytes = 32 << 20
-	// maxIdleReplyBytes is the most capacity that an empty replyBuffer keeps for payloads.
-	maxIdleReplyBytes = 4 << 20
+	// maxIdleOutputBytes is the most capacity that an empty buffer keeps for payloads or packets.
+	maxIdleOutputBytes = 1 << 20
 )
 
 // replyBuffer collects the replies of one task, so that they reach each connection together.
 type replyBuffer struct {
 	replies  []reply
 	payloads []byte
+	// earlierBytes is the size of the unsent replies of earlier tasks. Only isFull needs it.
+	earlierBytes *atomic.Int64
 	// delivered is the scratch space of deliver.
 	delivered []routing.Reply
 }
@@ -44,7 +47,9 @@ func (b *replyBuffer) addAll(calls []routing.Call, status routing.Status) {
 	}
 }
 
-func (b *replyBuffer) isFull() bool { return len(b.payloads) >= maxReplyBytes }
+func (b *replyBuffer) isFull() bool {
+	return int64(len(b.payloads))+b.earlierBytes.Load() >= maxReplyBytes
+}
 
 func (b *replyBuffer) addResponse(call routing.Call, response *meridianv1.Response) {
 	if response.Read != nil && b.isFull() {
@@ -82,7 +87,7 @@ func (b *replyBuffer) deliver(p *proposer) {
 	clear(b.replies)
 	clear(b.delivered)
 	b.replies, b.delivered, b.payloads = b.replies[:0], b.delivered[:0], b.payloads[:0]
-	if cap(b.payloads) > maxIdleReplyBytes {
+	if cap(b.payloads) > maxIdleOutputBytes {
 		b.payloads = nil
 	}
 }
@@ -112,17 +117,12 @@ func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
 // ExpectOutcome implements shard.Observer.
 func (o *observer) ExpectOutcome(waiter shard.Waiter, transactionID uint64, decidingShard command.ShardID) {
 	if sink, token := o.waiters.markHandedOff(waiter, hashtable.ID(transactionID)); sink != nil && o.options.SendReturnPaths != nil {
-		o.handoffs = append(o.handoffs, routing.Handoff{TransactionID: transactionID, DecidingShard: decidingShard, Sink: sink, Token: token})
+		o.output.addHandoff(routing.Handoff{TransactionID: transactionID, DecidingShard: decidingShard, Sink: sink, Token: token})
 	}
 }
 
-// sendReturnPaths precedes the packets of an entry.
-func (s *Server) sendReturnPaths() {
-	if len(s.handoffs) > 0 {
-		s.options.SendReturnPaths(s.handoffs)
-		s.handoffs = s.handoffs[:0]
-	}
-}
+// flushOutput ends each task that may have added a reply or used the transmitter.
+func (s *Server) flushOutput() { s.output.flush(&s.replies, s.group.HasEntriesAfter(s.appliedIndex)) }
 
 // Redirect implements shard.Observer.
 func (o *observer) Redirect(waiter shard.Waiter) {

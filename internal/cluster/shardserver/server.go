@@ -100,8 +100,8 @@ type Stats struct {
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
 //
 // Callers on any goroutine add to the proposer, which proposes everything that has arrived as one log
-// entry in each of the node's rounds. All other work runs on the apply queue: every
-// replica applies the entry, and the leader then sends the packets and replies that it caused.
+// entry in each of the node's rounds. Every replica applies the entry on its apply queue,
+// and the leader's outputStage then sends the packets and replies that it caused.
 type Server struct {
 	id               command.ShardID
 	options          Options
@@ -121,7 +121,7 @@ type Server struct {
 	leadership  replica.Leadership
 	transmitter *channel.Transmitter
 	waiters     waiterTable
-	handoffs    []routing.Handoff
+	output      *outputStage
 	replies     replyBuffer
 	reads       readState
 	queries     queryState
@@ -164,6 +164,8 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	}
 	s.runContext, s.cancelRun = context.WithCancel(context.Background())
 	s.proposer, s.version.gate = newProposer(s), options.Runtime.ClusterVersion()
+	s.output = newOutputStage(&s.options, s.proposer)
+	s.replies.earlierBytes = &s.output.pendingReplyBytes
 	s.reads.parked = map[uint64]*parkedReads{}
 	var openFailure atomic.Pointer[error]
 	var opened atomic.Bool
@@ -352,14 +354,15 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)
 	s.failWaitingCalls(maxDeadline, routing.StatusUnavailable)
-	s.replies.deliver(s.proposer)
+	s.flushOutput()
 	if leadership != 0 {
-		s.transmitter = channel.NewTransmitter(s.shard.Channels(), s.options.Packets)
+		s.transmitter = channel.NewTransmitter(s.shard.Channels(), s.output)
 		s.proposer.addControlInput(inputElection, 0)
 		s.revocations.checkedCount = 0
 		s.logKnownRevocations()
 		s.startTicks()
 		s.transmitter.Flush()
+		s.flushOutput()
 	} else if !s.isStopped() {
 		s.publishStats(0)
 	}
@@ -386,7 +389,7 @@ func (s *Server) Close(done func()) {
 		s.cancelRun()
 		s.SetLeadership(0)
 	}
-	if s.backgroundCount.Load() > 0 {
+	if !s.output.finishSending() || s.backgroundCount.Load() > 0 {
 		s.queue.PostAfter(pollInterval, func() { s.Close(done) })
 		return
 	}
@@ -395,6 +398,7 @@ func (s *Server) Close(done func()) {
 }
 
 func (s *Server) closeStorage(done func()) {
+	s.output.close()
 	s.memoryClaim.release()
 	if s.store != nil {
 		if err := s.store.Close(); err != nil && s.options.Logger != nil {

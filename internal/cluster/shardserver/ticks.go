@@ -63,6 +63,6 @@ func (s *Server) runTick() {
 	s.probeNextShards()
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
-	s.replies.deliver(s.proposer)
+	s.flushOutput()
 	s.monitor.takeSampleIfDue(s.shard, now)
 }

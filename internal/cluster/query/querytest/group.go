@@ -47,6 +47,7 @@ func (g *group) ReportCorruption(err error) { g.t.Error(err) }
 
 func (g *group) ReportLatentDamage(err error) { g.t.Error(err) }
 
+func (g *group) HasEntriesAfter(uint64) bool           { return false }
 func (g *group) ReportDigest(replica.Digest)           {}
 func (g *group) GetDigestStatus() replica.DigestStatus { return replica.DigestStatus{} }
 
