@@ -169,6 +169,7 @@ type Request struct {
 	//	*Request_GetProvenance
 	//	*Request_GetRoutes
 	//	*Request_Subscribe
+	//	*Request_FollowCluster
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +343,15 @@ func (x *Request) GetSubscribe() *Subscribe {
 	return nil
 }
 
+func (x *Request) GetFollowCluster() *FollowCluster {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FollowCluster); ok {
+			return x.FollowCluster
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -398,6 +408,10 @@ type Request_Subscribe struct {
 	Subscribe *Subscribe `protobuf:"bytes,15,opt,name=subscribe,proto3,oneof"`
 }
 
+type Request_FollowCluster struct {
+	FollowCluster *FollowCluster `protobuf:"bytes,16,opt,name=follow_cluster,json=followCluster,proto3,oneof"`
+}
+
 func (*Request_Action) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
@@ -424,6 +438,8 @@ func (*Request_GetRoutes) isRequest_Body() {}
 
 func (*Request_Subscribe) isRequest_Body() {}
 
+func (*Request_FollowCluster) isRequest_Body() {}
+
 // Response has error, or else the field that answers the request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -440,6 +456,7 @@ type Response struct {
 	History     *HistoryPage       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
 	Transaction *TransactionRecord `protobuf:"bytes,10,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Routes      *Routes            `protobuf:"bytes,11,opt,name=routes,proto3" json:"routes,omitempty"`
+	NodeAdvice  *NodeAdvice        `protobuf:"bytes,12,opt,name=node_advice,json=nodeAdvice,proto3" json:"node_advice,omitempty"`
 	// Only between nodes: the money and the item units of a mint quota that a node has leased.
 	QuotaShare    []uint64 `protobuf:"varint,100,rep,packed,name=quota_share,json=quotaShare,proto3" json:"quota_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -549,6 +566,13 @@ func (x *Response) GetTransaction() *TransactionRecord {
 func (x *Response) GetRoutes() *Routes {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *Response) GetNodeAdvice() *NodeAdvice {
+	if x != nil {
+		return x.NodeAdvice
 	}
 	return nil
 }
@@ -892,6 +916,126 @@ func (x *SessionResult) GetFencedIncarnation() uint64 {
 	return 0
 }
 
+// FollowCluster asks which nodes the caller should use. On a stream, the node repeats the response, with the same
+// tag, whenever the advice changes. The advice is only a hint: every node serves every request.
+type FollowCluster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that the caller keeps for all its connections. It spreads the callers over the nodes.
+	ClientKey     uint64 `protobuf:"fixed64,1,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowCluster) Reset() {
+	*x = FollowCluster{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowCluster) ProtoMessage() {}
+
+func (x *FollowCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowCluster.ProtoReflect.Descriptor instead.
+func (*FollowCluster) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FollowCluster) GetClientKey() uint64 {
+	if x != nil {
+		return x.ClientKey
+	}
+	return 0
+}
+
+// NodeAdvice is the answering node's choice of nodes for one client_key.
+type NodeAdvice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 8 client addresses. Use the first, and try the others in order when it fails.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The client address of the answering node.
+	OwnAddress string `protobuf:"bytes,2,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// The answering node is draining or slow, and another is not. Move to any node that does not say so.
+	ShouldLeave bool `protobuf:"varint,3,opt,name=should_leave,json=shouldLeave,proto3" json:"should_leave,omitempty"`
+	// If own_address is not the first address, move after a random delay of at most this.
+	MoveWithinMs  uint32 `protobuf:"varint,4,opt,name=move_within_ms,json=moveWithinMs,proto3" json:"move_within_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAdvice) Reset() {
+	*x = NodeAdvice{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAdvice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAdvice) ProtoMessage() {}
+
+func (x *NodeAdvice) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAdvice.ProtoReflect.Descriptor instead.
+func (*NodeAdvice) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *NodeAdvice) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *NodeAdvice) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
+}
+
+func (x *NodeAdvice) GetShouldLeave() bool {
+	if x != nil {
+		return x.ShouldLeave
+	}
+	return false
+}
+
+func (x *NodeAdvice) GetMoveWithinMs() uint32 {
+	if x != nil {
+		return x.MoveWithinMs
+	}
+	return 0
+}
+
 // GetRoutes asks where the leaders of the shards are. A request that goes straight to its leader saves a round
 // trip. Routes are only a hint: every node serves every request.
 type GetRoutes struct {
@@ -904,7 +1048,7 @@ type GetRoutes struct {
 
 func (x *GetRoutes) Reset() {
 	*x = GetRoutes{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1060,7 @@ func (x *GetRoutes) String() string {
 func (*GetRoutes) ProtoMessage() {}
 
 func (x *GetRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1073,7 @@ func (x *GetRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
 func (*GetRoutes) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRoutes) GetKnownDigest() uint64 {
@@ -959,7 +1103,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1115,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1128,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Routes) GetDigest() uint64 {
@@ -1042,7 +1186,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12D\n" +
 	"\rnotifications\x18\x03 \x03(\v2\x1e.meridian.v1.NotificationBatchR\rnotifications\x12\x1f\n" +
 	"\vis_stopping\x18\b \x01(\bR\n" +
-	"isStopping\"\xd1\x06\n" +
+	"isStopping\"\x96\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -1062,8 +1206,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0eget_provenance\x18\r \x01(\v2\x1a.meridian.v1.GetProvenanceH\x00R\rgetProvenance\x127\n" +
 	"\n" +
 	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutes\x126\n" +
-	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribeB\x06\n" +
-	"\x04body\"\x9d\x04\n" +
+	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribe\x12C\n" +
+	"\x0efollow_cluster\x18\x10 \x01(\v2\x1a.meridian.v1.FollowClusterH\x00R\rfollowClusterB\x06\n" +
+	"\x04body\"\xd7\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12\x1c\n" +
@@ -1076,7 +1221,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\t \x01(\v2\x18.meridian.v1.HistoryPageR\ahistory\x12@\n" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
-	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\x12\x1f\n" +
+	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\x128\n" +
+	"\vnode_advice\x18\f \x01(\v2\x17.meridian.v1.NodeAdviceR\n" +
+	"nodeAdvice\x12\x1f\n" +
 	"\vquota_share\x18d \x03(\x04R\n" +
 	"quotaShare\"\x91\x01\n" +
 	"\x0eResolveRequest\x12\x14\n" +
@@ -1102,6 +1249,16 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12-\n" +
 	"\x12unconfirmed_shards\x18\x03 \x03(\rR\x11unconfirmedShards\x12-\n" +
 	"\x12fenced_incarnation\x18\x04 \x01(\x04R\x11fencedIncarnation\".\n" +
+	"\rFollowCluster\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\x01 \x01(\x06R\tclientKey\"\x94\x01\n" +
+	"\n" +
+	"NodeAdvice\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
+	"\vown_address\x18\x02 \x01(\tR\n" +
+	"ownAddress\x12!\n" +
+	"\fshould_leave\x18\x03 \x01(\bR\vshouldLeave\x12$\n" +
+	"\x0emove_within_ms\x18\x04 \x01(\rR\fmoveWithinMs\".\n" +
 	"\tGetRoutes\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"\xc9\x01\n" +
 	"\x06Routes\x12\x16\n" +
@@ -1131,7 +1288,7 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_ledger_proto_rawDescData
 }
 
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*RequestBatch)(nil),      // 0: meridian.v1.RequestBatch
 	(*ResponseBatch)(nil),     // 1: meridian.v1.ResponseBatch
@@ -1142,71 +1299,75 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*RenewSession)(nil),      // 6: meridian.v1.RenewSession
 	(*CloseSession)(nil),      // 7: meridian.v1.CloseSession
 	(*SessionResult)(nil),     // 8: meridian.v1.SessionResult
-	(*GetRoutes)(nil),         // 9: meridian.v1.GetRoutes
-	(*Routes)(nil),            // 10: meridian.v1.Routes
-	(*NotificationBatch)(nil), // 11: meridian.v1.NotificationBatch
-	(*Action)(nil),            // 12: meridian.v1.Action
-	(*Read)(nil),              // 13: meridian.v1.Read
-	(*ListOrders)(nil),        // 14: meridian.v1.ListOrders
-	(*GetItem)(nil),           // 15: meridian.v1.GetItem
-	(*ListHistory)(nil),       // 16: meridian.v1.ListHistory
-	(*GetTransaction)(nil),    // 17: meridian.v1.GetTransaction
-	(*GetProvenance)(nil),     // 18: meridian.v1.GetProvenance
-	(*Subscribe)(nil),         // 19: meridian.v1.Subscribe
-	(*Error)(nil),             // 20: meridian.v1.Error
-	(*ActionResult)(nil),      // 21: meridian.v1.ActionResult
-	(*ReadResult)(nil),        // 22: meridian.v1.ReadResult
-	(*OrderList)(nil),         // 23: meridian.v1.OrderList
-	(*ItemLocation)(nil),      // 24: meridian.v1.ItemLocation
-	(*HistoryPage)(nil),       // 25: meridian.v1.HistoryPage
-	(*TransactionRecord)(nil), // 26: meridian.v1.TransactionRecord
-	(*Session)(nil),           // 27: meridian.v1.Session
-	(*FeedRequest)(nil),       // 28: meridian.v1.FeedRequest
-	(*FeedBatch)(nil),         // 29: meridian.v1.FeedBatch
+	(*FollowCluster)(nil),     // 9: meridian.v1.FollowCluster
+	(*NodeAdvice)(nil),        // 10: meridian.v1.NodeAdvice
+	(*GetRoutes)(nil),         // 11: meridian.v1.GetRoutes
+	(*Routes)(nil),            // 12: meridian.v1.Routes
+	(*NotificationBatch)(nil), // 13: meridian.v1.NotificationBatch
+	(*Action)(nil),            // 14: meridian.v1.Action
+	(*Read)(nil),              // 15: meridian.v1.Read
+	(*ListOrders)(nil),        // 16: meridian.v1.ListOrders
+	(*GetItem)(nil),           // 17: meridian.v1.GetItem
+	(*ListHistory)(nil),       // 18: meridian.v1.ListHistory
+	(*GetTransaction)(nil),    // 19: meridian.v1.GetTransaction
+	(*GetProvenance)(nil),     // 20: meridian.v1.GetProvenance
+	(*Subscribe)(nil),         // 21: meridian.v1.Subscribe
+	(*Error)(nil),             // 22: meridian.v1.Error
+	(*ActionResult)(nil),      // 23: meridian.v1.ActionResult
+	(*ReadResult)(nil),        // 24: meridian.v1.ReadResult
+	(*OrderList)(nil),         // 25: meridian.v1.OrderList
+	(*ItemLocation)(nil),      // 26: meridian.v1.ItemLocation
+	(*HistoryPage)(nil),       // 27: meridian.v1.HistoryPage
+	(*TransactionRecord)(nil), // 28: meridian.v1.TransactionRecord
+	(*Session)(nil),           // 29: meridian.v1.Session
+	(*FeedRequest)(nil),       // 30: meridian.v1.FeedRequest
+	(*FeedBatch)(nil),         // 31: meridian.v1.FeedBatch
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
 	2,  // 1: meridian.v1.RequestBatch.deferred_requests:type_name -> meridian.v1.Request
 	3,  // 2: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
-	11, // 3: meridian.v1.ResponseBatch.notifications:type_name -> meridian.v1.NotificationBatch
-	12, // 4: meridian.v1.Request.action:type_name -> meridian.v1.Action
-	13, // 5: meridian.v1.Request.read:type_name -> meridian.v1.Read
+	13, // 3: meridian.v1.ResponseBatch.notifications:type_name -> meridian.v1.NotificationBatch
+	14, // 4: meridian.v1.Request.action:type_name -> meridian.v1.Action
+	15, // 5: meridian.v1.Request.read:type_name -> meridian.v1.Read
 	4,  // 6: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
 	5,  // 7: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
 	6,  // 8: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
 	7,  // 9: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
-	14, // 10: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
-	15, // 11: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
-	16, // 12: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
-	17, // 13: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
-	18, // 14: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
-	9,  // 15: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
-	19, // 16: meridian.v1.Request.subscribe:type_name -> meridian.v1.Subscribe
-	20, // 17: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	21, // 18: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	22, // 19: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 20: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	23, // 21: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	24, // 22: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	25, // 23: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	26, // 24: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	10, // 25: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
-	27, // 26: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	27, // 27: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	27, // 28: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 29: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 30: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	28, // 31: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	19, // 32: meridian.v1.Ledger.Notifications:input_type -> meridian.v1.Subscribe
-	1,  // 33: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 34: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	29, // 35: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	11, // 36: meridian.v1.Ledger.Notifications:output_type -> meridian.v1.NotificationBatch
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 10: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
+	17, // 11: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
+	18, // 12: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
+	19, // 13: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
+	20, // 14: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
+	11, // 15: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
+	21, // 16: meridian.v1.Request.subscribe:type_name -> meridian.v1.Subscribe
+	9,  // 17: meridian.v1.Request.follow_cluster:type_name -> meridian.v1.FollowCluster
+	22, // 18: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	23, // 19: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	24, // 20: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 21: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	25, // 22: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	26, // 23: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	27, // 24: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	28, // 25: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	12, // 26: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
+	10, // 27: meridian.v1.Response.node_advice:type_name -> meridian.v1.NodeAdvice
+	29, // 28: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	29, // 29: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	29, // 30: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 31: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 32: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	30, // 33: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	21, // 34: meridian.v1.Ledger.Notifications:input_type -> meridian.v1.Subscribe
+	1,  // 35: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 36: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	31, // 37: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	13, // 38: meridian.v1.Ledger.Notifications:output_type -> meridian.v1.NotificationBatch
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -1233,6 +1394,7 @@ func file_meridian_v1_ledger_proto_init() {
 		(*Request_GetProvenance)(nil),
 		(*Request_GetRoutes)(nil),
 		(*Request_Subscribe)(nil),
+		(*Request_FollowCluster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1240,7 +1402,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

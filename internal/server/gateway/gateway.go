@@ -25,6 +25,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/quota"
+	"github.com/dovetailforge/meridian/internal/server/steering"
 )
 
 // The ALPN names beside those of the framed protocol.
@@ -52,8 +53,10 @@ type Options struct {
 	Notifications *notification.Hub
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
 	GetRoutes func(knownDigest uint64) []byte
-	Verifier  *auth.Verifier
-	TLS       *tls.Config
+	// Adviser, if set, answers FollowCluster.
+	Adviser  *steering.Adviser
+	Verifier *auth.Verifier
+	TLS      *tls.Config
 	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
 	// streams are refused, so that callers choose another node.
 	IsReady func() bool

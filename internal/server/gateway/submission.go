@@ -182,6 +182,10 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		e.answerRoutes(request.Tag, s.gateway.options.GetRoutes(routes.KnownDigest))
 		return
 	}
+	if follow := request.GetFollowCluster(); follow != nil && s.gateway.options.Adviser != nil {
+		e.followCluster(request.Tag, follow.ClientKey)
+		return
+	}
 	description := describeRequest(request, len(encoded), isDeferred)
 	switch token, decision := e.admitRequest(s.batchIndex, &description, encoded); decision {
 	case admission.DecisionStart:

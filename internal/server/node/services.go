@@ -14,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/console"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/steering"
 )
 
 // openGateway creates the gateway and registers every service of the client port with its role.
@@ -24,6 +25,7 @@ func (p *process) openGateway(config *tls.Config) {
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
 		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer,
+		Adviser: steering.NewAdviser(p.location.ClientAddress, (&gatewayCache{core: p.core}).listGateways),
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,

@@ -1,0 +1,18 @@
+package gateway
+
+// followCluster answers a FollowCluster, and on a stream repeats the answer whenever it changes.
+func (e *exchange) followCluster(tag, clientKey uint64) {
+	if adviser := e.gateway.options.Adviser; e.cancel == nil {
+		e.PushResponse(tag, adviser.GetResponse(clientKey))
+	} else {
+		adviser.AddFollower(e.ctx, e, tag, clientKey)
+	}
+}
+
+// PushResponse implements steering.Stream.
+func (e *exchange) PushResponse(tag uint64, response []byte) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.appendResponse(tag, response)
+	e.requestFlush()
+}

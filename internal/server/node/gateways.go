@@ -1,0 +1,50 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/steering"
+)
+
+// gatewayCache lists the nodes that clients can use. It is safe for concurrent use.
+type gatewayCache struct {
+	core   *Core
+	latest atomic.Pointer[gatewayList]
+}
+
+type gatewayList struct {
+	topologyVersion uint64
+	gateways        []steering.Gateway
+}
+
+func (c *gatewayCache) listGateways() []steering.Gateway {
+	state, list := c.core.Agent().State(), c.latest.Load()
+	if list == nil || list.topologyVersion != state.Version {
+		list = &gatewayList{topologyVersion: state.Version, gateways: describeGateways(state)}
+		c.latest.Store(list)
+	}
+	return list.gateways
+}
+
+func describeGateways(state topology.State) (gateways []steering.Gateway) {
+	leaderSites := state.Policy.GetLeaderSites()
+	for _, record := range state.Nodes {
+		location := record.GetLocation()
+		if record.State == meridianv1.NodeState_NODE_STATE_REMOVED || location.GetClientAddress() == "" {
+			continue
+		}
+		distance := slices.Index(leaderSites, location.Site)
+		if distance < 0 {
+			distance = len(leaderSites)
+		}
+		gateways = append(gateways, steering.Gateway{
+			Address: location.ClientAddress, FailureDomain: cmp.Or(location.Site, location.Rack), Distance: distance,
+			IsAvoided: record.State != meridianv1.NodeState_NODE_STATE_ACTIVE || record.SilenceMs > 0,
+		})
+	}
+	return gateways
+}
