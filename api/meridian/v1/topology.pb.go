@@ -949,6 +949,8 @@ type Topology struct {
 	ActiveVersion uint32 `protobuf:"varint,20,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
 	RequiredVersion uint32 `protobuf:"varint,21,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	// Identifies the history to which version belongs. It is complete, whatever base_version is.
+	Branches []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
 	// Unset until an operator changes it.
 	Policy        *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1062,11 +1064,90 @@ func (x *Topology) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *Topology) GetBranches() []*TopologyBranch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
 func (x *Topology) GetPolicy() *PlacementPolicy {
 	if x != nil {
 		return x.Policy
 	}
 	return nil
+}
+
+// TopologyBranch is a point at which the topology group has resumed after a recovery.
+type TopologyBranch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last version before the branch.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The indexes of the branch's log entry, and of the configuration in effect there.
+	LogIndex           uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	ConfigurationIndex uint64 `protobuf:"varint,3,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	// The leader's wall time in Unix nanoseconds.
+	Time          int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyBranch) Reset() {
+	*x = TopologyBranch{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyBranch) ProtoMessage() {}
+
+func (x *TopologyBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyBranch.ProtoReflect.Descriptor instead.
+func (*TopologyBranch) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TopologyBranch) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TopologyBranch) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *TopologyBranch) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *TopologyBranch) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // ClusterSettings is fixed when the cluster is created.
@@ -1087,7 +1168,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1180,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1193,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -1177,7 +1258,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1270,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1283,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -1270,7 +1351,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1363,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1376,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -1385,7 +1466,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1478,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1491,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1501,7 +1582,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1594,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1607,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1553,7 +1634,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1646,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1659,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1618,7 +1699,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1711,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1724,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1752,7 +1833,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1845,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1858,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1944,7 +2025,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2037,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2050,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -2041,14 +2122,16 @@ type TopologyMessage struct {
 	// The sender's monotonic time in nanoseconds plus its incarnation, modulo 2^64.
 	Stamp uint64 `protobuf:"fixed64,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The stamp of the receiver's last message, which tells the receiver that this one is no older.
-	EchoedStamp   uint64 `protobuf:"fixed64,10,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
+	EchoedStamp uint64 `protobuf:"fixed64,10,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
+	// The branches of the sender's version.
+	Branches      []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2143,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2156,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2146,6 +2229,13 @@ func (x *TopologyMessage) GetEchoedStamp() uint64 {
 	return 0
 }
 
+func (x *TopologyMessage) GetBranches() []*TopologyBranch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
 // TopologyRequest is idempotent, and is repeated until it is answered.
 type TopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2177,7 +2267,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2279,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2292,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -2450,7 +2540,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2552,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2565,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2522,7 +2612,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2624,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2637,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2665,7 +2755,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rpeer_delay_us\x18\x03 \x01(\x04R\vpeerDelayUs\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xaf\x04\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xe8\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -2677,8 +2767,14 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13deleted_expire_time\x18\b \x01(\x03R\x11deletedExpireTime\x12(\n" +
 	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\x12%\n" +
 	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
-	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\x124\n" +
-	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x8c\x02\n" +
+	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\x127\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\x124\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x8c\x01\n" +
+	"\x0eTopologyBranch\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12/\n" +
+	"\x13configuration_index\x18\x03 \x01(\x04R\x12configurationIndex\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\"\x8c\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2776,7 +2872,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +
-	"matchIndex\"\x94\x03\n" +
+	"matchIndex\"\xcd\x03\n" +
 	"\x0fTopologyMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
@@ -2789,7 +2885,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"cache_lost\x18\b \x01(\bR\tcacheLost\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
-	" \x01(\x06R\vechoedStamp\"\xc5\x05\n" +
+	" \x01(\x06R\vechoedStamp\x127\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\xc5\x05\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -2843,7 +2940,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -2856,60 +2953,63 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*Slowness)(nil),         // 8: meridian.v1.Slowness
 	(*DuplicateProcess)(nil), // 9: meridian.v1.DuplicateProcess
 	(*Topology)(nil),         // 10: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 11: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 12: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 13: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 14: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 15: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 16: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 17: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 18: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 19: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 20: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 21: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 22: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 23: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 24: meridian.v1.Credential
+	(*TopologyBranch)(nil),   // 11: meridian.v1.TopologyBranch
+	(*ClusterSettings)(nil),  // 12: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 13: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 14: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 15: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 16: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 17: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 18: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 19: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 20: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 21: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 22: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 23: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 24: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 25: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
 	8,  // 1: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
 	5,  // 2: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
-	11, // 3: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	13, // 4: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	14, // 5: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	16, // 6: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	6,  // 7: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	12, // 8: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 9: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 10: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 11: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	15, // 12: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	14, // 13: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	7,  // 14: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	24, // 15: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 16: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 17: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	18, // 18: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 19: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	19, // 20: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 21: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	10, // 22: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	17, // 23: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	21, // 24: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	23, // 25: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	13, // 26: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	13, // 27: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	24, // 28: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	14, // 29: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	22, // 30: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 31: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	17, // 32: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 3: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	14, // 4: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	15, // 5: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	17, // 6: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	11, // 7: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
+	6,  // 8: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
+	13, // 9: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 10: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 11: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 12: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	16, // 13: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	15, // 14: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	7,  // 15: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	25, // 16: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 17: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 18: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	19, // 19: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 20: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	20, // 21: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 22: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	10, // 23: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	18, // 24: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	22, // 25: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	24, // 26: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	11, // 27: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	14, // 28: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	14, // 29: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	25, // 30: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	15, // 31: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	23, // 32: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 33: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	18, // 34: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -2918,7 +3018,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[20].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[21].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -2938,7 +3038,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
