@@ -18,6 +18,10 @@ func configureProcess(command *exec.Cmd, cpus []int) error {
 	return nil
 }
 
+func getCPUTime(int) (time.Duration, error) {
+	return 0, fmt.Errorf("a CPU quota needs Linux, not %s", runtime.GOOS)
+}
+
 func interceptSyncs(func() time.Duration) error {
 	return fmt.Errorf("a slow disk needs Linux, not %s", runtime.GOOS)
 }

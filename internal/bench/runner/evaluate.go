@@ -108,6 +108,13 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 			}
 			reports[index].RecoveryReport = meter.buildReport()
 		}
+		if fault.keepsNodes {
+			meter := degradationMeter{beginTime: fault.beginTime.UnixNano(), returnTime: fault.returnTime.UnixNano()}
+			if err := visitSamples(r.listBots(), meter.addSample); err != nil {
+				return nil, err
+			}
+			reports[index].DegradationReport = meter.buildReport()
+		}
 		if fault.victim != nil {
 			if err := r.analyzeInstanceFault(fault, &reports[index]); err != nil {
 				return nil, err

@@ -14,8 +14,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
-// preparationTime is how long before a node fault its victims are chosen.
-const preparationTime = 300 * time.Millisecond
+const (
+	// preparationTime is how long before a node fault its victims are chosen.
+	preparationTime = 300 * time.Millisecond
+	// cpuMeasurementTime replaces it for a CPU quota, which is a fraction of the use in that time.
+	cpuMeasurementTime = 2 * time.Second
+)
 
 // injectedFault is a fault that has happened.
 type injectedFault struct {
@@ -24,6 +28,8 @@ type injectedFault struct {
 	beginTime, injectedTime, returnTime time.Time
 
 	nodeNames []string
+	// keepsNodes is that of the nodeOperation.
+	keepsNodes bool
 	// leaderlessShards lost their leader. Those in minorityShards also lost their majority.
 	leaderlessShards, minorityShards []*meridianv1.GroupStatus
 
@@ -42,7 +48,7 @@ type nodeOperation struct {
 	keepsNodes bool
 }
 
-func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes []*localcluster.Node) nodeOperation {
+func newNodeOperation(ctx context.Context, cluster *localcluster.Cluster, fault workload.Fault, nodes []*localcluster.Node) (_ nodeOperation, err error) {
 	type node = localcluster.Node
 	others := slices.DeleteFunc(cluster.Nodes(), func(other *node) bool { return slices.Contains(nodes, other) })
 	apply := func(operation func(*node) error) func() error {
@@ -53,6 +59,11 @@ func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes
 	}
 	setSyncDelay := func(delay time.Duration) func() error {
 		return apply(func(n *node) error { return n.SetSyncDelay(delay) })
+	}
+	throttled := &throttledNodes{fault: fault, nodes: nodes}
+	startThrottle := func() error { return throttled.start(ctx) }
+	if fault.Type == workload.LimitCPU {
+		err = throttled.startMeasuringCPU()
 	}
 	cutFraction := cmp.Or(fault.LossFraction, 1)
 	return map[string]nodeOperation{
@@ -65,8 +76,10 @@ func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes
 			setLoss(nodes, nodes, fault.LossFraction), setLoss(nodes, nodes, 0),
 			fmt.Sprintf("Losing %g%% of the packets between", 100*fault.LossFraction), "Repaired the links between", true,
 		},
-		workload.SlowDisk: {setSyncDelay(fault.SyncDelay), setSyncDelay(0), fmt.Sprintf("Adding %v to each sync of", fault.SyncDelay), "Repaired the disk of", true},
-	}[fault.Type]
+		workload.SlowDisk:      {setSyncDelay(fault.SyncDelay), setSyncDelay(0), fmt.Sprintf("Adding %v to each sync of", fault.SyncDelay), "Repaired the disk of", true},
+		workload.ThrottleNodes: {startThrottle, throttled.stop, fmt.Sprintf("Stopping for %v of each %v", fault.PauseTime, fault.Period), "Released", true},
+		workload.LimitCPU:      {startThrottle, throttled.stop, fmt.Sprintf("Limiting to %g%% of their CPU use", 100*fault.CPUFraction), "Released", true},
+	}[fault.Type], err
 }
 
 func (r *run) sleepUntil(ctx context.Context, elapsed time.Duration) error {
@@ -75,7 +88,11 @@ func (r *run) sleepUntil(ctx context.Context, elapsed time.Duration) error {
 
 // injectNodeFault runs one node fault from its beginning to its end.
 func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
-	if err := r.sleepUntil(ctx, fault.At-preparationTime); err != nil {
+	leadTime := preparationTime
+	if fault.Type == workload.LimitCPU {
+		leadTime = min(cpuMeasurementTime, fault.At)
+	}
+	if err := r.sleepUntil(ctx, fault.At-leadTime); err != nil {
 		return err
 	}
 	status, err := r.target.getStatus(ctx)
@@ -94,8 +111,12 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 	if fault.Type == workload.RestartNodes {
 		return r.restartInTurn(ctx, fault, nodes)
 	}
-	operation, names := newNodeOperation(r.target.local, fault.Fault, nodes), strings.Join(fault.nodeNames, ", ")
-	if operation.keepsNodes {
+	operation, err := newNodeOperation(ctx, r.target.local, fault.Fault, nodes)
+	if err != nil {
+		return err
+	}
+	names := strings.Join(fault.nodeNames, ", ")
+	if fault.keepsNodes = operation.keepsNodes; fault.keepsNodes {
 		nodeIDs = nil
 	}
 	for _, shard := range status.Shards {

@@ -97,6 +97,9 @@ func (r *Report) PrintSummary(output io.Writer) error {
 				printRow("Longest wait", "%.3f s, of any call during the fault", fault.LongestWaitSeconds)
 				printRow("Recovery", "%s", fault.formatRecovery())
 			}
+			if fault.DegradationReport != nil {
+				printRow("Degradation", "%s", fault.formatDegradation())
+			}
 		} else {
 			printRow("Fault", "%s at %.0f s: %d of %d players had their %d items back after %.2f s", fault.Type, fault.AtSeconds,
 				fault.ReclaimedPlayerCount, fault.PlayerCount, fault.ReclaimedItemCount, fault.ReclaimSeconds)

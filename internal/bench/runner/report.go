@@ -103,6 +103,7 @@ type FaultReport struct {
 	LeaderlessSeconds []float64 `json:"leaderless_seconds,omitempty"`
 	NoQuorumSeconds   []float64 `json:"no_quorum_seconds,omitempty"`
 	*RecoveryReport
+	*DegradationReport
 
 	PlayerCount          int     `json:"player_count,omitempty"`
 	ReclaimedPlayerCount int     `json:"reclaimed_player_count,omitempty"`

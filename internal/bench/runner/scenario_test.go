@@ -62,6 +62,17 @@ func assertStagesTimed(t *testing.T, report *Report) {
 	}
 }
 
+func assertThrottleDelayedCalls(t *testing.T, report *Report) {
+	for _, fault := range report.Faults {
+		if fault.DegradationReport == nil || fault.HealthyP99Ms == 0 {
+			t.Errorf("%s has the degradation %+v, expected a healthy p99", fault.Type, fault.DegradationReport)
+		}
+	}
+	if throttle := report.Faults[0]; throttle.LongestWaitSeconds < 0.04 {
+		t.Errorf("longest wait %g s during %s, expected at least half a pause of 0.08 s", throttle.LongestWaitSeconds, throttle.Type)
+	}
+}
+
 func assertPeakMix(t *testing.T, report *Report) {
 	assertStagesTimed(t, report)
 	offeredCount := report.OfferedPerSecond * report.DurationSeconds
@@ -176,6 +187,7 @@ func TestScenarios(t *testing.T) {
 		{"rack-loss", 6 * time.Second, assertPlayersReclaimed},
 		{"machine-loss", 15 * time.Second, nil},
 		{"gray-failures", 20 * time.Second, assertWaitsReported},
+		{"slow-node", 12 * time.Second, assertThrottleDelayedCalls},
 		{"quorum-loss", 8 * time.Second, assertSomeShardsLostQuorum},
 		{"cluster-restart", 5 * time.Second, nil},
 		{"rolling-restart", 12 * time.Second, nil},

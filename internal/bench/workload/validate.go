@@ -215,6 +215,12 @@ func (v *validator) checkFault(w *Workload, path string, fault Fault) {
 		v.check(fault.Target != TargetMostLeaders, "%s.target is %s, expected a target of several nodes", path, fault.Target)
 	case SlowDisk:
 		checkRange(v, path+".sync_delay", fault.SyncDelay, time.Microsecond, time.Minute)
+	case ThrottleNodes:
+		checkRange(v, path+".period", fault.Period, 2*time.Millisecond, time.Minute)
+		checkRange(v, path+".pause_time", fault.PauseTime, time.Millisecond, fault.Period-time.Millisecond)
+	case LimitCPU:
+		checkRange(v, path+".period", fault.Period, 10*time.Millisecond, time.Second)
+		checkRange(v, path+".cpu_fraction", fault.CPUFraction, 0.01, 10)
 	case KillInstances:
 		checkRange(v, path+".instance_count", fault.InstanceCount, 1, w.World.Instances/2)
 		checkRange(v, path+".elsewhere_fraction", fault.ElsewhereFraction, 0, 1)

@@ -196,6 +196,8 @@ const (
 	CutInbound      = "cut_inbound"
 	LosePackets     = "lose_packets"
 	SlowDisk        = "slow_disk"
+	ThrottleNodes   = "throttle_nodes"
+	LimitCPU        = "limit_cpu"
 	KillInstances   = "kill_instances"
 	FreezeInstance  = "freeze_instance"
 	TakeOverPlayers = "take_over_players"
@@ -203,7 +205,7 @@ const (
 
 // The types of the faults that act on ledger nodes and on bot processes.
 var (
-	nodeFaultTypes     = []string{KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
+	nodeFaultTypes     = []string{KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk, ThrottleNodes, LimitCPU}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )
 
@@ -229,6 +231,11 @@ type Fault struct {
 	LossFraction float64 `yaml:"loss_fraction"`
 	// SyncDelay is what a SlowDisk fault adds to each sync.
 	SyncDelay time.Duration `yaml:"sync_delay"`
+	// In each Period, a ThrottleNodes fault stops the nodes for PauseTime. A LimitCPU fault stops them once they have used
+	// CPUFraction of the CPU time that they used in a Period before the fault.
+	Period      time.Duration `yaml:"period"`
+	PauseTime   time.Duration `yaml:"pause_time"`
+	CPUFraction float64       `yaml:"cpu_fraction"`
 	// InstanceCount and ElsewhereFraction apply to KillInstances.
 	InstanceCount     int     `yaml:"instance_count"`
 	ElsewhereFraction float64 `yaml:"elsewhere_fraction"`
