@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -24,6 +26,9 @@ func ValidateLocation(location *meridianv1.NodeLocation) error {
 		if field.value == "" || len(field.value) > maxLocationFieldBytes {
 			return fmt.Errorf("%s %q: expected 1 to %d bytes", field.name, field.value, maxLocationFieldBytes)
 		}
+	}
+	if site := location.Site; len(site) > maxLocationFieldBytes || !utf8.ValidString(site) || strings.ContainsAny(site, ", ") {
+		return fmt.Errorf("site %q: expected up to %d bytes of UTF-8, without a comma or a space", site, maxLocationFieldBytes)
 	}
 	for _, field := range fields[:2] {
 		if _, _, err := net.SplitHostPort(field.value); err != nil {
@@ -56,6 +61,8 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 		return 0, p.requireVersion(body.FinalizeUpgrade)
 	case *meridianv1.TopologyRequest_SplitShard:
 		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
+	case *meridianv1.TopologyRequest_SetPolicy:
+		return 0, p.setPolicy(body.SetPolicy)
 	default:
 		return 0, fmt.Errorf("request type %T is unknown to this version", body)
 	}
@@ -84,7 +91,7 @@ func (p *planner) addNode(request *meridianv1.NodeRecord, baseVersion uint64) (u
 		p.storeNodeState(predecessor, meridianv1.NodeState_NODE_STATE_REMOVING)
 	}
 	id := p.Nodes[len(p.Nodes)-1].Id + 1
-	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey, RequestVersion: p.Version})
+	p.putNode(&meridianv1.NodeRecord{Id: id, Location: p.getStoredLocation(request.Location), State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey, RequestVersion: p.Version})
 	p.logger.Info("node joined", "joined_node", id, "peer_address", request.Location.PeerAddress, "rack", request.Location.Rack, "replaced_node", predecessor)
 	return id, nil
 }
@@ -116,7 +123,7 @@ func (p *planner) checkLocation(location *meridianv1.NodeLocation) (predecessor 
 	if nodeCount >= MaxNodeCount {
 		return 0, fmt.Errorf("the cluster has %d nodes, which is the limit", nodeCount)
 	}
-	return predecessor, nil
+	return predecessor, p.checkSite(location)
 }
 
 // checkRequestOrder refuses a request that was first sent at baseVersion, if another one has concerned node since. It

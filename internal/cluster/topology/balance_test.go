@@ -30,7 +30,13 @@ func TestReplicaCountsBecomeEvenWhereOnlyAChainOfMovesCanDoIt(t *testing.T) {
 				p.plan()
 				checkRacks(t, p.State, p.Shards())
 			}
-			counts := slices.Collect(maps.Values(newPlacer(p).replicaCounts))
+			replicaCounts := map[uint32]int{}
+			for _, shard := range p.Shards() {
+				for _, node := range shard.Placement {
+					replicaCounts[node]++
+				}
+			}
+			counts := slices.Collect(maps.Values(replicaCounts))
 			if len(counts) != len(racks) || slices.Max(counts)-slices.Min(counts) > 1 {
 				t.Errorf("racks %s, %d shards: replica counts %v, expected a difference of at most 1", racks, shardCount, counts)
 			}

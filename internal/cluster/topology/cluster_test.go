@@ -171,7 +171,7 @@ func (c *testCluster) startNode(id uint32) {
 func checkRacks(t testing.TB, state State, groups []*meridianv1.GroupRecord) {
 	for _, group := range groups {
 		for index, node := range group.Placement {
-			if state.sharesRack(node, group.Placement[:index]) || group.Id != topologyGroupID && len(group.Placement) != int(state.Settings.ReplicaCount) {
+			if state.sharesRack(node, group.Placement[:index]) || group.Id != topologyGroupID && len(group.Placement) != state.GetReplicaCount() && state.Policy.GetReplicaCount() == 0 {
 				t.Fatalf("version %d: group %d has placement %v", state.Version, group.Id, group.Placement)
 			}
 		}

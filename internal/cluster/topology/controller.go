@@ -30,6 +30,7 @@ type controller struct {
 	// state is the committed State.
 	state    State
 	observer *observer
+	loads    *loadTracker
 
 	queued []queuedRequest
 	// proposed holds the requests of the change in the log, while isProposing is set.
@@ -51,7 +52,7 @@ type queuedRequest struct {
 func startController(agent *Agent, group replica.Group, leadership replica.Leadership, state State) *controller {
 	c := &controller{
 		agent: agent, group: group, leadership: leadership, logger: agent.options.Logger, state: state, pushedVersion: state.Version,
-		observer: newObserver(agent.options.Tuning, agent.tick),
+		observer: newObserver(agent.options.Tuning, agent.tick), loads: newLoadTracker(agent.options.Tuning),
 	}
 	if state.Version == 0 && agent.State().Version == 1 {
 		c.propose(agent.State())
@@ -99,7 +100,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 	if c.isProposing || !c.isAuthoritative() {
 		return
 	}
-	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
+	planner := &planner{draft: newDraft(c.state), observer: c.observer, loads: c.loads, logger: c.logger, wallTime: c.agent.options.Runtime.WallTime()}
 	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
@@ -110,7 +111,8 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 			queued.response.Error, queued.response.Retryable = err.Error(), errors.As(err, new(retryableError))
 		}
 	}
-	if shouldPlan {
+	// The moves that a new policy requires are in its own version, so no status shows it as settled before them.
+	if shouldPlan || planner.Policy != c.state.Policy {
 		planner.plan()
 	}
 	if planner.changed {

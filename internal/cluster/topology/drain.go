@@ -9,7 +9,7 @@ import (
 
 // checkDrain refuses to drain or remove a node whose replicas would have nowhere to go.
 func (p *planner) checkDrain(id uint32) error {
-	replicaCount := int(p.Settings.ReplicaCount)
+	replicaCount := p.GetReplicaCount()
 	// A node that is down, or shares its rack, adds no rack that the cluster could use.
 	if rackCount := p.countActiveRacks(id); rackCount < replicaCount && rackCount < p.countActiveRacks(0) && !p.observer.isDown(id) {
 		return fmt.Errorf("without node %d the active nodes are in %d racks, but %d replicas need %d; add a node first", id, rackCount, replicaCount, replicaCount)
@@ -48,7 +48,7 @@ func (s State) checkTargets(id uint32, isUsable func(node uint32) bool) error {
 		}
 	}
 	isPlaced := slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return slices.Contains(group.Placement, id) })
-	if !isPlaced || racks[s.FindNode(id).Location.GetRack()] || len(racks) >= int(s.Settings.ReplicaCount) {
+	if !isPlaced || racks[s.FindNode(id).Location.GetRack()] || len(racks) >= s.GetReplicaCount() {
 		return nil
 	}
 	advice := "add a node first"
@@ -56,5 +56,5 @@ func (s State) checkTargets(id uint32, isUsable func(node uint32) bool) error {
 		advice = fmt.Sprintf("nodes %v are down or lack disk space, or their disks hang: repair them, or add a node", unusable)
 	}
 	return fmt.Errorf("without node %d the usable nodes are in %d racks, but %d replicas need %d; %s",
-		id, len(racks), s.Settings.ReplicaCount, s.Settings.ReplicaCount, advice)
+		id, len(racks), s.GetReplicaCount(), s.GetReplicaCount(), advice)
 }

@@ -56,6 +56,8 @@ type Options struct {
 	AreShardsTicking bool
 	// MeasureUsage, if set, adds the figures of the process and the network to usage.
 	MeasureUsage func(usage *meridianv1.NodeUsage)
+	// MeasureLoad, if set, adds the use of the cores and the loads of the led shards to each report.
+	MeasureLoad func(report *meridianv1.NodeReport)
 	// HasLossyLinks, if set, is called for each report.
 	HasLossyLinks func() bool
 	Logger        *slog.Logger
@@ -70,7 +72,7 @@ type Tuning struct {
 	// DeadNodeTimeout is how long a node may be silent before its replicas are rebuilt on other nodes.
 	DeadNodeTimeout time.Duration
 	// SettleTime is how long a node must have been back, or its disk fast again, before it is given
-	// leaders or replicas. The default is 10 s.
+	// leaders or replicas. The times over which loads are averaged derive from it. The default is 10 s.
 	SettleTime time.Duration
 }
 

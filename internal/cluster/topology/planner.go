@@ -15,7 +15,10 @@ const silenceRecordCount = 16
 type planner struct {
 	*draft
 	observer *observer
+	loads    *loadTracker
 	logger   *slog.Logger
+	// wallTime is in Unix nanoseconds, and only dates the descriptions of changes.
+	wallTime int64
 	// leaders holds the report of each group's leader.
 	leaders map[uint32]*meridianv1.ReplicaReport
 }
@@ -28,26 +31,22 @@ func (p *planner) plan() {
 	for _, group := range p.Groups {
 		p.recordMembers(group)
 	}
-	placer := newPlacer(p)
-	placer.growTopologyGroup()
-	placer.placeInitialShards()
+	p.placeNewGroups()
+	if p.hasPlacementFields() {
+		p.loads.recordReports(p.State, p.observer, p.leaders)
+	}
 	// Until all have reported, a node that is merely late would look down or empty.
 	if p.observer.hasWarmedUp() {
 		p.recordSilences()
-		placer.replaceReplicas()
-		placer.balanceReplicas()
-		placer.balanceReplicasByChain()
-		p.replaceLeaders()
-		p.keepFasterLeaders()
-		p.balanceLeaders(p.canBalanceLeaderTo)
+		p.planPlacement()
 		p.removeEmptyNodes()
 	}
 }
 
-// recordLocations follows changes of address. A node's machine and rack are fixed once it has declared them.
+// recordLocations follows changes of address and site. A node's machine and rack are fixed once it has declared them.
 func (p *planner) recordLocations() {
 	for _, node := range p.Nodes {
-		location := p.observer.getReport(node.Id).GetLocation()
+		location := p.getStoredLocation(p.observer.getReport(node.Id).GetLocation())
 		isSameMachine := node.Location == nil || node.Location.Machine == location.GetMachine() && node.Location.Rack == location.GetRack()
 		if location != nil && isSameMachine && !location.EqualVT(node.Location) {
 			p.editNode(node.Id).Location = location

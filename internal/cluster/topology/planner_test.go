@@ -28,7 +28,7 @@ func newTestPlanner(t testing.TB, nodeCount, rackCount, shardCount, replicaCount
 	}
 	var tuning Tuning
 	tuning.applyDefaults()
-	p := &planner{draft: newDraft(state), observer: newObserver(tuning, 0), logger: slog.New(slog.DiscardHandler)}
+	p := &planner{draft: newDraft(state), observer: newObserver(tuning, 0), loads: newLoadTracker(tuning), logger: slog.New(slog.DiscardHandler)}
 	p.advance()
 	return p
 }

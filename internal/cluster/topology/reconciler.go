@@ -48,6 +48,10 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 		if len(group.Placement) > 0 {
 			host.SetPlacement(id, convertNodeIDs(group.Placement))
 		}
+		// The controller has just found a new preferred leader current, so the transfer need not wait.
+		if local, before := r.groups[id], previousGroup.GetPlacement(); local != nil && len(before) > 0 && before[0] != group.Placement[0] {
+			local.transferableTickCount = transferTickCount
+		}
 		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil && r.mayBootstrap(group) {
 			r.bootstrapGroup(group, voter)
 		}

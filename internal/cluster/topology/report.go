@@ -40,6 +40,9 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	}
 	slices.Sort(peers)
 	report.Usage.HeartbeatPeerCount = uint32(len(slices.Compact(peers)) - 1)
+	if a.options.MeasureLoad != nil {
+		a.options.MeasureLoad(report)
+	}
 	if isPoll {
 		report.TopologyVersion, report.SilentNodes = a.State().Version, a.listSilentNodes()
 	}

@@ -8,6 +8,12 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
+func (p *planner) setPreferredLeader(shard, node uint32) {
+	nodes := p.editGroup(shard).Placement
+	index := slices.Index(nodes, node)
+	nodes[0], nodes[index] = nodes[index], nodes[0]
+}
+
 func TestNodesWithoutShardsDoNotLowerTheMedianSyncLatency(t *testing.T) {
 	o := newObserver(Tuning{TickInterval: 100 * time.Millisecond, SettleTime: testSettleTime}, 0)
 	shard, topology := []*meridianv1.ReplicaReport{{Group: 1}}, []*meridianv1.ReplicaReport{{Group: topologyGroupID}}

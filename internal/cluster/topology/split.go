@@ -95,15 +95,34 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
-	leaderCounts, placement := p.countLeaders(), slices.Clone(shard.Placement)
-	slices.SortStableFunc(placement, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
-	child := &meridianv1.GroupRecord{
-		Id: uint32(len(p.Shards()) + 1), FirstSlot: (shard.FirstSlot + shard.LastSlot + 1) / 2, LastSlot: shard.LastSlot,
-		Placement: placement, Parent: id,
+	return p.addChild(shard, (shard.FirstSlot+shard.LastSlot+1)/2, "split in the middle: an operator asked for it"), nil
+}
+
+// addChild plans the split that moves the slots of parent from firstSlot on to a new shard, and returns the ID of that. Its
+// first leader is the parent's replica, in the site of the parent's leader, whose node leads the fewest shards.
+func (p *planner) addChild(parent *meridianv1.GroupRecord, firstSlot uint32, description string) uint32 {
+	leaderCounts, nodes := p.countLeaders(), slices.Clone(parent.Placement)
+	for _, node := range nodes {
+		if len(p.Policy.GetLeaderSites()) > 0 && p.FindNode(node).Location.GetSite() != p.FindNode(nodes[0]).Location.GetSite() {
+			leaderCounts[node] = MaxShardCount
+		}
 	}
-	p.editGroup(id).Child = child
-	p.logger.Info("splitting a shard", "shard", id, "new_shard", child.Id, "first_slot", child.FirstSlot)
-	return child.Id, nil
+	slices.SortStableFunc(nodes, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
+	child := &meridianv1.GroupRecord{Id: uint32(len(p.Shards()) + 1), FirstSlot: firstSlot, LastSlot: parent.LastSlot, Placement: nodes, Parent: parent.Id}
+	p.editGroup(parent.Id).Child = child
+	p.recordChange(parent.Id, fmt.Sprintf("new shard %d, %s", child.Id, description))
+	return child.Id
+}
+
+// countLeaders returns the number of shards of which each node is the preferred leader.
+func (s State) countLeaders() map[uint32]int {
+	counts := map[uint32]int{}
+	for _, shard := range s.Shards() {
+		if len(shard.Placement) > 0 {
+			counts[shard.Placement[0]]++
+		}
+	}
+	return counts
 }
 
 // findCompletedSplit answers the retry of a request whose split has finished.

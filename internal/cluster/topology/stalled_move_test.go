@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/placement"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
@@ -123,17 +124,17 @@ func TestInitialVoterWithAnUnwritableDiskDoesNotBlockMoves(t *testing.T) {
 
 func TestShardsWithADamagedLeaderDoNotBlockMovesToTheirTarget(t *testing.T) {
 	const drained, target = 1, 4
-	p := newTestPlanner(t, 3, 3, maxIncomingReplicaCount+1, 3)
+	p := newTestPlanner(t, 3, 3, placement.MaxIncomingReplicaCount+1, 3)
 	p.plan()
 	p.Nodes = append(p.Nodes, &meridianv1.NodeRecord{Id: target, State: meridianv1.NodeState_NODE_STATE_ACTIVE, Location: newLocation(3, 3)})
 	p.advance()
-	for _, shard := range p.Shards()[:maxIncomingReplicaCount] {
+	for _, shard := range p.Shards()[:placement.MaxIncomingReplicaCount] {
 		p.findLeaderReport(shard).Damaged = true
 	}
 	p.editNode(drained).State = meridianv1.NodeState_NODE_STATE_DRAINING
 	p.plan()
 	p.plan()
-	if intact := p.Shards()[maxIncomingReplicaCount]; !slices.Contains(intact.Placement, target) {
+	if intact := p.Shards()[placement.MaxIncomingReplicaCount]; !slices.Contains(intact.Placement, target) {
 		t.Fatalf("the intact shard has placement %v, expected a move to node %d", intact.Placement, target)
 	}
 }

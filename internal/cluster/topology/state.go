@@ -74,9 +74,10 @@ func BuildInitialSlotMap(settings *meridianv1.ClusterSettings) *command.SlotMap 
 }
 
 func validateSettings(settings *meridianv1.ClusterSettings) error {
+	if err := validateReplicaCount(settings.ReplicaCount); err != nil {
+		return err
+	}
 	switch {
-	case settings.ReplicaCount != 3 && settings.ReplicaCount != 5:
-		return fmt.Errorf("replica count %d: expected 3 or 5", settings.ReplicaCount)
 	case settings.InitialNodeCount < settings.ReplicaCount || settings.InitialNodeCount > MaxNodeCount:
 		return fmt.Errorf("node count %d: expected %d (the replica count) to %d", settings.InitialNodeCount, settings.ReplicaCount, MaxNodeCount)
 	case settings.InitialShardCount < 1 || settings.InitialShardCount > MaxShardCount:
@@ -144,6 +145,9 @@ func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 		ActiveVersion: s.ActiveVersion, RequiredVersion: s.RequiredVersion,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
 	}
+	if s.Policy.GetVersion() > baseVersion {
+		changes.Policy = s.Policy
+	}
 	if baseVersion == 0 {
 		changes.Settings = s.Settings
 	}
@@ -157,7 +161,7 @@ func (s State) merge(changes *meridianv1.Topology) State {
 	}
 	deletedExpireTime := max(s.DeletedExpireTime, changes.DeletedExpireTime)
 	return State{&meridianv1.Topology{
-		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion,
+		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion, Policy: cmp.Or(changes.Policy, s.Policy),
 		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
 		ActiveVersion: max(s.ActiveVersion, changes.ActiveVersion), RequiredVersion: max(s.RequiredVersion, changes.RequiredVersion),
 		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),

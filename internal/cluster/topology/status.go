@@ -60,8 +60,8 @@ type statusBuilder struct {
 
 func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridianv1.ClusterStatus {
 	status := &meridianv1.ClusterStatus{
-		ClusterId: state.Settings.ClusterId, FormationId: state.GetFormationID(), TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
-		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
+		ClusterId: state.Settings.ClusterId, FormationId: state.GetFormationID(), TopologyVersion: state.Version, ReplicaCount: uint32(state.GetReplicaCount()),
+		Available: true, Settled: true, FailuresTolerated: int32(state.GetReplicaCount() / 2), Policy: state.Policy,
 		AncestorClusterIds: state.Settings.GetRestore().GetAncestorClusterIds(),
 		ActiveVersion:      uint32(state.Active()), RequiredVersion: uint32(state.Required()),
 	}
@@ -92,6 +92,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 	b.addWarnings()
 	b.addSoleVoterWarning()
 	b.addUpgradeWarnings()
+	b.addPlacementWarnings()
 	return status
 }
 
@@ -122,6 +123,7 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 	status := &meridianv1.GroupStatus{
 		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,
 		Leader: getReplicaNode(leader.GetReplicaId()), Term: view.GetTerm(), CommitIndex: view.GetCommitIndex(), Stalled: leader.GetStalled(),
+		Load: leader.GetLoad(), LastChange: record.LastChange,
 	}
 	for _, member := range view.GetMembers() {
 		status.Replicas = append(status.Replicas, b.buildReplicaStatus(view, member))
@@ -134,7 +136,7 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 	status.FailuresTolerated = min(
 		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetJoining),
 		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetLeaving))
-	b.status.Settled = b.status.Settled && isInPlace(record, leader) && !status.Stalled && record.Child == nil &&
+	b.status.Settled = b.status.Settled && isInPlace(record, leader) && !status.Stalled && record.Child == nil && len(record.Placement) == b.state.GetReplicaCount() &&
 		!slices.ContainsFunc(status.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return !b.isReplicaSettled(record.Id, replica) })
 	return status
 }

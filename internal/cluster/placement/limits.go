@@ -1,0 +1,40 @@
+package placement
+
+// MaxIncomingReplicaCount bounds the replicas that are being copied to one node.
+const MaxIncomingReplicaCount = 2
+
+// The unit of a load is one command a second on a node with the mean number of cores.
+const (
+	// shardLoad is what a replica or a leadership weighs without traffic, so an idle cluster has even counts.
+	shardLoad = 1000
+	// readLoad is what a read costs the leader. A command costs it twice what it costs a follower.
+	readLoad = 0.3
+	// tolerance is the part of its measured load by which a node may exceed another after a move, before that move is made.
+	tolerance = 0.1
+)
+
+// A node gives up load only from these fractions of its cores on. Below them an imbalance delays no call.
+const (
+	minLeaderMoveUtilization  = 0.5
+	minReplicaMoveUtilization = 0.7
+)
+
+const (
+	// MinSplitBusyFraction is the use of its core from which a shard is split.
+	MinSplitBusyFraction = 0.5
+	// maxCommandSeconds bounds the time that a command counts for. A shard that takes longer waits for a CPU or a disk,
+	// and so would both of its halves.
+	maxCommandSeconds = 50e-6
+	// A split for a second core needs a leader with minIdleCores and minIdleFraction of its cores unused.
+	minIdleCores    = 0.5
+	minIdleFraction = 0.25
+	// minUtilizationGap is how much less busy another node must be before a shard is split in order to move half of it there.
+	minUtilizationGap = 0.2
+	// HotSlotShare is the part of a shard's load from which a slot gets a shard of its own.
+	HotSlotShare = 0.5
+	// minSplitShare is the part of the load that the smaller half of a split must have.
+	minSplitShare = 0.01
+	// Every shard costs CPU, so none is split on a node with maxReplicasPerCore, and at least minReplicaLimit, replicas.
+	maxReplicasPerCore = 4
+	minReplicaLimit    = 16
+)

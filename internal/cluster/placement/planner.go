@@ -1,0 +1,179 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// planner holds a Cluster with the decisions so far applied to it.
+type planner struct {
+	Cluster
+	nodes  []*node
+	groups []*group
+	// candidates holds the nodes that may get a replica, the least loaded first.
+	candidates []*node
+	sites      siteTable
+	decisions  []Decision
+}
+
+// node is a Node with the totals of the shards that are placed on it.
+type node struct {
+	Node
+	// rack and site are equal for equal names. siteRank is the site's index in Cluster.LeaderSites, or the length of that.
+	rack, site, siteRank int
+	// loadFactor is the mean core count divided by the node's.
+	loadFactor                float64
+	shards                    []*group
+	leaderCount               int
+	sustainedRate, leaderRate float64
+	// incomingCount includes the topology group.
+	incomingCount int
+}
+
+type group struct {
+	Group
+	replicas []replica
+	// hasMoved is set once this plan has changed its set of nodes.
+	hasMoved bool
+}
+
+type replica struct {
+	Replica
+	node *node
+}
+
+func newPlanner(cluster Cluster) *planner {
+	p := &planner{Cluster: cluster, nodes: make([]*node, len(cluster.Nodes)), groups: make([]*group, len(cluster.Groups))}
+	racks, meanCoreCount := map[string]int{}, getMeanCoreCount(cluster.Nodes)
+	for index, input := range cluster.Nodes {
+		n := &node{Node: input, rack: internName(racks, input.Rack), loadFactor: 1}
+		if n.CoreCount > 0 {
+			n.loadFactor = meanCoreCount / float64(n.CoreCount)
+		}
+		if p.nodes[index] = n; n.IsActive && n.CanTakeReplicas {
+			p.candidates = append(p.candidates, n)
+		}
+	}
+	p.sites = newSiteTable(p)
+	for index, input := range cluster.Groups {
+		g := &group{Group: input, replicas: make([]replica, len(input.Replicas))}
+		for position, r := range input.Replicas {
+			g.replicas[position] = replica{r, p.findNode(r.Node)}
+			// A leader is damaged for long only if all replicas are, and it sends no snapshot.
+			if r.IsIncoming && !g.IsDamaged {
+				g.replicas[position].node.incomingCount++
+			}
+		}
+		p.groups[index] = g
+		g.addLoad(1)
+	}
+	p.sortCandidates()
+	return p
+}
+
+func getMeanCoreCount(nodes []Node) float64 {
+	coreCount, nodeCount := 0, 0
+	for _, n := range nodes {
+		if n.CoreCount > 0 {
+			coreCount, nodeCount = coreCount+n.CoreCount, nodeCount+1
+		}
+	}
+	return float64(coreCount) / float64(max(1, nodeCount))
+}
+
+func internName(numbers map[string]int, name string) int {
+	if _, isKnown := numbers[name]; !isKnown {
+		numbers[name] = len(numbers)
+	}
+	return numbers[name]
+}
+
+func (p *planner) findNode(id uint32) *node {
+	index, _ := slices.BinarySearchFunc(p.nodes, id, func(n *node, id uint32) int { return cmp.Compare(n.ID, id) })
+	return p.nodes[index]
+}
+
+// sortCandidates orders equal loads by ID, so the same sets of nodes recur. That keeps the peers with which a node
+// exchanges heartbeats few, and a double failure less likely to hit any shard.
+func (p *planner) sortCandidates() {
+	slices.SortFunc(p.candidates, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.getReplicaLoad(), b.getReplicaLoad()), a.leaderCount-b.leaderCount, cmp.Compare(a.ID, b.ID))
+	})
+}
+
+// recordPlacement adds the decision that gives g its present replicas.
+func (p *planner) recordPlacement(g *group, format string, arguments ...any) {
+	p.decisions = append(p.decisions, Decision{Action: SetPlacement, Group: g.ID, Nodes: g.listNodeIDs(), Description: fmt.Sprintf(format, arguments...)})
+}
+
+// getReplicaLoad does not depend on the leaders, so moving those never causes a copy.
+func (n *node) getReplicaLoad() float64 {
+	return shardLoad*float64(len(n.shards)) + n.sustainedRate*n.loadFactor
+}
+
+// getLeaderLoad includes the node's work as a follower.
+func (n *node) getLeaderLoad() float64 {
+	return shardLoad*float64(n.leaderCount) + n.leaderRate*n.loadFactor
+}
+
+func (n *node) getUtilization() float64 { return n.BusyCores / float64(max(1, n.CoreCount)) }
+
+func (n *node) canLead() bool { return n.IsActive && n.IsHealthy }
+
+// getLeaderRate returns what leading the shard adds to following it.
+func (l *Load) getLeaderRate() float64 { return l.CommandRate + readLoad*l.ReadRate }
+
+// addLoad adds the group to the totals of its nodes, or with a sign of -1 removes it.
+func (g *group) addLoad(sign int) {
+	if g.IsTopology {
+		return
+	}
+	for index, r := range g.replicas {
+		n := r.node
+		if sign > 0 {
+			n.shards = append(n.shards, g)
+		} else {
+			n.shards = slices.DeleteFunc(n.shards, func(other *group) bool { return other == g })
+		}
+		n.sustainedRate += float64(sign) * g.Load.SustainedRate
+		n.leaderRate += float64(sign) * g.Load.CommandRate
+		if index == 0 {
+			n.leaderCount += sign
+			n.leaderRate += float64(sign) * g.Load.getLeaderRate()
+		}
+	}
+}
+
+// setReplicas replaces the placement. The caller sorts the candidates afterwards.
+func (g *group) setReplicas(replicas []replica) {
+	g.addLoad(-1)
+	g.replicas = replicas
+	g.addLoad(1)
+}
+
+func (g *group) findReplica(n *node) int {
+	return slices.IndexFunc(g.replicas, func(r replica) bool { return r.node == n })
+}
+
+// listOtherReplicas returns a copy of the placement without excluded, which may be nil.
+func (g *group) listOtherReplicas(excluded *node) []replica {
+	return slices.DeleteFunc(slices.Clone(g.replicas), func(r replica) bool { return r.node == excluded })
+}
+
+func (g *group) listNodeIDs() []uint32 {
+	ids := make([]uint32, len(g.replicas))
+	for index, r := range g.replicas {
+		ids[index] = r.Node
+	}
+	return ids
+}
+
+// canMoveFreely reports whether the group may get a move that no failure requires.
+func (g *group) canMoveFreely() bool {
+	return g.IsMovable && g.IsInPlace && !g.IsSplitting && !g.hasMoved
+}
+
+func sharesRack(n *node, replicas []replica) bool {
+	return slices.ContainsFunc(replicas, func(r replica) bool { return r.node.rack == n.rack })
+}

@@ -1,0 +1,197 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// findTarget returns the best node that isEligible accepts for one more replica beside others: in the best site, and there the
+// least loaded. It returns nil if there is none, or if that node is busy with other copies.
+func (p *planner) findTarget(others []replica, isEligible func(*node) bool) *node {
+	return p.findTargetBelow(others, math.Inf(1), true, isEligible)
+}
+
+// findTargetBelow is findTarget among the nodes whose replica load is below maxLoad. Without isCopied, none is busy.
+func (p *planner) findTargetBelow(others []replica, maxLoad float64, isCopied bool, isEligible func(*node) bool) *node {
+	var best *node
+	bestPenalty, minPenalty := math.MaxInt, math.MaxInt
+	for _, site := range p.sites.candidateSites {
+		minPenalty = min(minPenalty, p.sites.getPenalty(others, site))
+	}
+	isBusy := func(n *node) bool { return isCopied && n.incomingCount >= MaxIncomingReplicaCount }
+	for _, n := range p.candidates {
+		if n.getReplicaLoad() >= maxLoad || best != nil && bestPenalty <= minPenalty && !isBusy(best) {
+			break
+		}
+		if sharesRack(n, others) || !isEligible(n) {
+			continue
+		}
+		// Waiting for a busy node is better than choosing a more loaded one and moving the replica again.
+		penalty := p.sites.getPenalty(others, n.site)
+		if penalty < bestPenalty || penalty == bestPenalty && isBusy(best) && !isBusy(n) && n.getReplicaLoad() < best.getReplicaLoad()+shardLoad/2 {
+			best, bestPenalty = n, penalty
+		}
+	}
+	if best == nil || isBusy(best) {
+		return nil
+	}
+	return best
+}
+
+func (p *planner) findReplacement(g *group, source *node) *node {
+	return p.findTarget(g.listOtherReplicas(source), func(n *node) bool { return n != source })
+}
+
+// moveReplica replaces the replica on source with one on target.
+func (p *planner) moveReplica(g *group, source, target *node, reason string) {
+	wasPreferred := g.replicas[0].node == source
+	g.setReplicas(append(g.listOtherReplicas(source), replica{Replica{Node: target.ID, IsIncoming: true}, target}))
+	if wasPreferred && !g.IsTopology {
+		// A leader in a better site than the remaining replicas keeps leading until its successor there has the data.
+		if next := g.findBestLeader(replica.canBecomeLeader); next != nil && (next.siteRank <= target.siteRank || !source.IsHealthy) {
+			g.preferLeader(next)
+		} else if next != nil {
+			g.preferLeader(target)
+		}
+	}
+	target.incomingCount++
+	g.hasMoved = true
+	p.sortCandidates()
+	p.recordPlacement(g, "replica from node %d to node %d: %s", source.ID, target.ID, reason)
+}
+
+// addReplicas completes the placement of g in one step, and reports false if it cannot. Without isCopied, g has no data.
+func (p *planner) addReplicas(g *group, isCopied bool) bool {
+	replicas := g.listOtherReplicas(nil)
+	for len(replicas) < p.ReplicaCount {
+		target := p.findTargetBelow(replicas, math.Inf(1), isCopied, func(*node) bool { return true })
+		if target == nil {
+			return false
+		}
+		replicas = append(replicas, replica{Replica{Node: target.ID, IsIncoming: isCopied, IsCurrent: !isCopied}, target})
+	}
+	for _, added := range replicas[len(g.replicas):] {
+		if isCopied {
+			added.node.incomingCount++
+		}
+	}
+	g.setReplicas(replicas)
+	p.sortCandidates()
+	return true
+}
+
+// removeReplicas cuts the placement of g to the replica count in one step, and reports false if one that would remain is not current.
+func (p *planner) removeReplicas(g *group) bool {
+	kept := g.listOtherReplicas(nil)
+	for len(kept) > p.ReplicaCount {
+		getPenalty := func(removed replica) int {
+			return p.sites.getPlacementPenalty(slices.DeleteFunc(slices.Clone(kept), func(r replica) bool { return r == removed }))
+		}
+		removed := slices.MinFunc(kept, func(a, b replica) int {
+			return cmp.Or(compareBools(a.IsCurrent, b.IsCurrent), compareBools(a.node.IsActive, b.node.IsActive), getPenalty(a)-getPenalty(b),
+				compareBools(a == kept[0], b == kept[0]), cmp.Compare(b.node.getReplicaLoad(), a.node.getReplicaLoad()))
+		})
+		kept = slices.DeleteFunc(kept, func(r replica) bool { return r == removed })
+	}
+	if slices.ContainsFunc(kept, func(r replica) bool { return !r.IsCurrent }) {
+		return false
+	}
+	g.setReplicas(kept)
+	p.sortCandidates()
+	return true
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// repairReplicas gives each group its replica count, and moves replicas off the nodes that are dead, lack the space for them or
+// are not active. It makes one change to a group at a time.
+func (p *planner) repairReplicas() {
+	for _, g := range p.groups {
+		if g.IsMovable && !p.resizeGroup(g) {
+			p.replaceReplica(g)
+		}
+	}
+}
+
+func (p *planner) resizeGroup(g *group) (isResized bool) {
+	previousCount := len(g.replicas)
+	switch {
+	case previousCount == p.ReplicaCount || g.IsSplitting || len(g.FormerVoters) > 0:
+	case previousCount > p.ReplicaCount:
+		isResized = p.removeReplicas(g)
+	case !slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming }):
+		isResized = p.addReplicas(g, true)
+	}
+	if isResized {
+		g.hasMoved = true
+		p.recordPlacement(g, "from %d to %d replicas: the replica count has changed", previousCount, p.ReplicaCount)
+	}
+	return isResized
+}
+
+func (p *planner) replaceReplica(g *group) {
+	if !slices.ContainsFunc(g.replicas, func(r replica) bool { return r.node.IsDead || r.LacksSpace || !r.node.IsActive }) {
+		return
+	}
+	// A replica that never arrived is replaced first, since the others wait for it.
+	sources := slices.DeleteFunc(slices.Clone(g.replicas), func(r replica) bool { return !r.IsIncoming })
+	if len(sources) == 0 {
+		sources = g.replicas
+	}
+	const deadReason = "the node is dead"
+	isDead := func(r replica) bool { return r.node.IsDead }
+	switch {
+	case p.moveFirstReplica(g, sources, isDead, deadReason):
+	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return r.LacksSpace }, "the node lacks space, or its disk hangs"):
+	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return !r.node.IsActive }, "the node is drained"):
+	default:
+		switch index := slices.IndexFunc(sources, func(r replica) bool { return r.IsIncoming && (r.node.IsDead || r.LacksSpace) }); {
+		case index < 0:
+		case len(g.FormerVoters) > 0:
+			p.cancelBlockingMove(g, sources[index].node)
+		default:
+			// The stalled replica replaces a lost one on its own node, so there is no move to cancel or to wait for.
+			p.moveFirstReplica(g, g.replicas, isDead, deadReason)
+		}
+	}
+}
+
+// moveFirstReplica moves the first of sources that must leave and has a target, if any.
+func (p *planner) moveFirstReplica(g *group, sources []replica, mustLeave func(replica) bool, reason string) (hasMoved bool) {
+	for _, source := range sources {
+		if !mustLeave(source) {
+			continue
+		}
+		if target := p.findReplacement(g, source.node); target != nil {
+			p.moveReplica(g, source.node, target, reason)
+			return true
+		}
+	}
+	return false
+}
+
+// cancelBlockingMove returns the replica that cannot arrive on incoming to the voter that still has it, if the replica
+// of another dead node could then move.
+func (p *planner) cancelBlockingMove(g *group, incoming *node) {
+	others := g.listOtherReplicas(incoming)
+	if !slices.ContainsFunc(others, func(r replica) bool { return r.node.IsDead && p.findReplacement(g, r.node) != nil }) {
+		return
+	}
+	for _, id := range g.FormerVoters {
+		if voter := p.findNode(id); !sharesRack(voter, others) {
+			p.moveReplica(g, incoming, voter, "the move cannot finish, and delays the replacement of a dead node")
+			return
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package placement
+
+import "slices"
+
+// role is what a node does for a shard, and can pass to another: lead it, or hold a replica.
+type role interface {
+	getName() string
+	getCount(n *node) int
+	getLoad(n *node) float64
+	// getRate returns the measured part of the load that g has in this role.
+	getRate(g *group) float64
+	// listMovableShards returns the shards that source could give up.
+	listMovableShards(source *node) []*group
+	// isWorthMoving reports whether source is busy enough to give g up for its load.
+	isWorthMoving(g *group, source *node) bool
+	// canMove reports whether target could take g from source.
+	canMove(g *group, source, target *node) bool
+	// listTargets returns a superset of the nodes for which canMove is true.
+	listTargets(g *group) []*node
+	// findTarget returns the best node with a load below maxLoad that isEligible accepts and could take g from source now, or nil.
+	findTarget(g *group, source *node, maxLoad float64, isEligible func(*node) bool) *node
+	move(g *group, source, target *node, reason string)
+	// isMoving reports whether a move is in progress.
+	isMoving() bool
+}
+
+type leaderRole struct{ *planner }
+
+func (leaderRole) getName() string          { return "leaders" }
+func (leaderRole) getCount(n *node) int     { return n.leaderCount }
+func (leaderRole) getLoad(n *node) float64  { return n.getLeaderLoad() }
+func (leaderRole) getRate(g *group) float64 { return g.Load.getLeaderRate() }
+func (leaderRole) isMoving() bool           { return false }
+
+func (leaderRole) listMovableShards(source *node) []*group {
+	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return g.replicas[0].node != source || g.hasMoved })
+}
+
+// isWorthMoving accepts an idle shard too: its calls wait for the busy node's cores.
+func (leaderRole) isWorthMoving(_ *group, source *node) bool {
+	return source.getUtilization() >= minLeaderMoveUtilization
+}
+
+func (leaderRole) canMove(g *group, source, target *node) bool {
+	return target != source && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
+}
+
+func (leaderRole) listTargets(g *group) []*node {
+	nodes := make([]*node, len(g.replicas))
+	for index, r := range g.replicas {
+		nodes[index] = r.node
+	}
+	return nodes
+}
+
+func (r leaderRole) findTarget(g *group, source *node, maxLoad float64, isEligible func(*node) bool) (best *node) {
+	for _, candidate := range g.replicas {
+		if n := candidate.node; n.getLeaderLoad() < maxLoad && r.canMove(g, source, n) && isEligible(n) {
+			best, maxLoad = n, n.getLeaderLoad()
+		}
+	}
+	return best
+}
+
+func (r leaderRole) move(g *group, _, target *node, reason string) { r.moveLeader(g, target, reason) }
+
+type replicaRole struct{ *planner }
+
+func (replicaRole) getName() string              { return "replicas" }
+func (replicaRole) getCount(n *node) int         { return len(n.shards) }
+func (replicaRole) getLoad(n *node) float64      { return n.getReplicaLoad() }
+func (replicaRole) getRate(g *group) float64     { return g.Load.SustainedRate }
+func (r replicaRole) listTargets(*group) []*node { return r.candidates }
+
+func (r replicaRole) isMoving() bool {
+	return slices.ContainsFunc(r.candidates, func(n *node) bool { return n.IsHealthy && n.incomingCount > 0 })
+}
+
+// listMovableShards puts the shards that source leads last, since their moves also need a transfer.
+func (replicaRole) listMovableShards(source *node) []*group {
+	shards := slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return !g.canMoveFreely() })
+	slices.SortStableFunc(shards, func(a, b *group) int { return compareBools(a.replicas[0].node == source, b.replicas[0].node == source) })
+	return shards
+}
+
+// isWorthMoving refuses a shard with less than half the node's mean load: its copy would cost as much as any, and gain little.
+func (replicaRole) isWorthMoving(g *group, source *node) bool {
+	return source.getUtilization() >= minReplicaMoveUtilization && 2*g.Load.SustainedRate*float64(len(source.shards)) >= source.sustainedRate
+}
+
+func (r replicaRole) canMove(g *group, source, target *node) bool {
+	if !target.IsHealthy || target == source || slices.ContainsFunc(g.replicas, func(other replica) bool { return other.node != source && other.node.rack == target.rack }) {
+		return false
+	}
+	return target.site == source.site || r.sites.getPenalty(g.listOtherReplicas(source), target.site) <= r.sites.getPlacementPenalty(g.replicas)
+}
+
+func (r replicaRole) findTarget(g *group, source *node, maxLoad float64, isEligible func(*node) bool) *node {
+	return r.findTargetBelow(g.listOtherReplicas(source), maxLoad, true, func(n *node) bool { return isEligible(n) && r.canMove(g, source, n) })
+}
+
+func (r replicaRole) move(g *group, source, target *node, reason string) {
+	r.moveReplica(g, source, target, reason)
+}

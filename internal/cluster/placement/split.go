@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// splitPoint divides a shard's slots before firstSlot. share is the part of the load in the smaller half.
+type splitPoint struct {
+	firstSlot uint32
+	share     float64
+}
+
+// findSplitPoint returns the boundary that is nearest to the median of the load. Beside a hot slot, that cuts off
+// the side with more load, and a second split the other.
+func (l *Load) findSplitPoint() (best splitPoint) {
+	lowerShare := 0.0
+	for _, slots := range l.Slots {
+		if share := min(lowerShare, 1-lowerShare); share > best.share {
+			best = splitPoint{slots.First, share}
+		}
+		lowerShare += slots.Share
+	}
+	return best
+}
+
+// FindHotSlot returns the slot that has at least HotSlotShare of the load, if there is one.
+func (l *Load) FindHotSlot() (_ SlotLoad, isFound bool) {
+	for _, slots := range l.Slots {
+		if slots.First == slots.Last && slots.Share >= HotSlotShare {
+			return slots, true
+		}
+	}
+	return SlotLoad{}, false
+}
+
+// getBusyFraction returns the part of BusyFraction that the shard's commands explain.
+func (l *Load) getBusyFraction() float64 {
+	return min(l.BusyFraction, l.SustainedRate*maxCommandSeconds)
+}
+
+// planSplit splits the shard with the most load for which that helps. A cluster that is saturated everywhere has none.
+func (p *planner) planSplit() {
+	shards := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool { return !g.canSplit() })
+	slices.SortStableFunc(shards, func(a, b *group) int { return cmp.Compare(b.Load.SustainedRate, a.Load.SustainedRate) })
+	mayBalance := !replicaRole{p}.isMoving()
+	for _, g := range shards {
+		point := g.Load.findSplitPoint()
+		reason := g.findCoreShortage()
+		if reason == "" && mayBalance {
+			reason = cmp.Or(findImbalance(leaderRole{p}, g, point, g.replicas[:1]), findImbalance(replicaRole{p}, g, point, g.replicas))
+		}
+		if reason == "" {
+			continue
+		}
+		if hot, isFound := g.Load.FindHotSlot(); isFound {
+			reason += fmt.Sprintf("; slot %d has %.0f%% of its load", hot.First, 100*hot.Share)
+		}
+		description := fmt.Sprintf("split at slot %d: %s", point.firstSlot, reason)
+		p.decisions = append(p.decisions, Decision{Action: Split, Group: g.ID, FirstSlot: point.firstSlot, Description: description})
+		return
+	}
+}
+
+func (g *group) canSplit() bool {
+	return !g.IsTopology && g.canMoveFreely() && !g.IsCoolingDown && g.Load.findSplitPoint().share >= minSplitShare &&
+		!slices.ContainsFunc(g.replicas, func(r replica) bool {
+			return !r.node.canLead() || !r.node.CanTakeReplicas || len(r.node.shards) >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
+		})
+}
+
+// findCoreShortage describes why g needs a second core, if it does and its leader has one. Otherwise it returns "".
+func (g *group) findCoreShortage() string {
+	leader, busyFraction := g.replicas[0].node, g.Load.getBusyFraction()
+	coreCount := float64(leader.CoreCount)
+	if busyFraction < MinSplitBusyFraction || coreCount < 2 || coreCount-leader.BusyCores < max(minIdleCores, minIdleFraction*coreCount) {
+		return ""
+	}
+	return fmt.Sprintf("it uses %.0f%% of the one core that a shard can use", 100*busyFraction)
+}
+
+// findImbalance describes why a half of g should move from one of sources, if the whole is too large to. Otherwise it returns "".
+func findImbalance(r role, g *group, point splitPoint, sources []replica) string {
+	rate := point.share * r.getRate(g)
+	for _, held := range sources {
+		source := held.node
+		// The loads of a node with a recent change are estimates, and another of its shards may move once they are measured.
+		if source.getUtilization() < minReplicaMoveUtilization || rate < shardLoad || rate*source.loadFactor < tolerance*r.getLoad(source) ||
+			slices.ContainsFunc(source.shards, func(other *group) bool { return other.IsCoolingDown || !other.IsInPlace }) {
+			continue
+		}
+		limit := getLoadLimit(r, source)
+		if target := r.findTarget(g, source, limit, func(n *node) bool {
+			return r.getLoad(n)+getWeight(rate, n) < limit && n.getUtilization() <= source.getUtilization()-minUtilizationGap
+		}); target != nil {
+			return fmt.Sprintf("node %d uses %.0f%% of its cores, and node %d can take a half of the shard but not the whole", source.ID, 100*source.getUtilization(), target.ID)
+		}
+	}
+	return ""
+}

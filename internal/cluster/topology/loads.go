@@ -1,0 +1,123 @@
+package topology
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/placement"
+)
+
+// The times of the loads are fractions of Tuning.SettleTime.
+const (
+	// recentLoadFraction and sustainedLoadFraction give the time constants of the moving averages.
+	recentLoadFraction    = 0.2
+	sustainedLoadFraction = 0.5
+	// coolDownFraction gives the time for which a shard is measured after a change, before it is moved or split for its load.
+	coolDownFraction = 0.3
+)
+
+// loadTracker averages the loads in the nodes' reports. The controller does that, so that a shard's average outlives its leaders.
+type loadTracker struct {
+	// The counts are of the controller's plans, of which there is about one in a tick.
+	recentCount, sustainedCount, coolDownCount float64
+	shards                                     map[uint32]*shardLoad
+	nodes                                      map[uint32]*nodeLoad
+	tick                                       int64
+}
+
+type shardLoad struct {
+	placement.Load
+	// lastSlot is that of the shard since the first of sampleCount samples.
+	lastSlot    uint32
+	sampleCount float64
+	// changeCount is sampleCount at the shard's latest change.
+	changeCount float64
+}
+
+type nodeLoad struct{ busyCores, sampleCount float64 }
+
+func newLoadTracker(tuning Tuning) *loadTracker {
+	settleCount := float64(tuning.countTicks(tuning.SettleTime))
+	return &loadTracker{
+		recentCount: recentLoadFraction * settleCount, sustainedCount: sustainedLoadFraction * settleCount, coolDownCount: coolDownFraction * settleCount,
+		shards: map[uint32]*shardLoad{}, nodes: map[uint32]*nodeLoad{},
+	}
+}
+
+// addSample moves average toward the sampleCount-th sample. It is the plain mean of the first timeConstant samples.
+func addSample(average *float64, sample float32, sampleCount, timeConstant float64) {
+	*average += (float64(sample) - *average) / max(1, min(sampleCount, timeConstant))
+}
+
+// recordReports takes one sample of each load in a tick. A shard without a measurement keeps its last.
+func (t *loadTracker) recordReports(state State, observer *observer, leaders map[uint32]*meridianv1.ReplicaReport) {
+	if t.tick == observer.tick {
+		return
+	}
+	t.tick = observer.tick
+	for _, node := range state.Nodes {
+		usage := observer.getReport(node.Id).GetUsage()
+		if usage.GetCoreCount() == 0 {
+			delete(t.nodes, node.Id)
+			continue
+		}
+		if t.nodes[node.Id] == nil {
+			t.nodes[node.Id] = &nodeLoad{}
+		}
+		load := t.nodes[node.Id]
+		load.sampleCount++
+		addSample(&load.busyCores, usage.BusyCores, load.sampleCount, t.sustainedCount)
+	}
+	for _, shard := range state.Shards() {
+		if t.shards[shard.Id] == nil {
+			t.shards[shard.Id] = &shardLoad{}
+		}
+		load := t.shards[shard.Id]
+		if load.lastSlot != shard.LastSlot {
+			load.lastSlot, load.sampleCount, load.changeCount, load.Slots = shard.LastSlot, 0, 0, nil
+		}
+		if measured := leaders[shard.Id].GetLoad(); measured != nil {
+			load.sampleCount++
+			addSample(&load.CommandRate, measured.CommandRate, load.sampleCount, t.recentCount)
+			addSample(&load.ReadRate, measured.ReadRate, load.sampleCount, t.recentCount)
+			addSample(&load.SustainedRate, measured.CommandRate, load.sampleCount, t.sustainedCount)
+			addSample(&load.BusyFraction, measured.BusyFraction, load.sampleCount, t.sustainedCount)
+			load.Slots = convertSlotLoads(shard, measured.Slots)
+		}
+	}
+}
+
+// convertSlotLoads returns nil unless reported covers exactly the slots of shard. Around a split, the two differ.
+func convertSlotLoads(shard *meridianv1.GroupRecord, reported []*meridianv1.SlotLoad) (slots []placement.SlotLoad) {
+	first := shard.FirstSlot
+	for _, load := range reported {
+		if load.LastSlot < first {
+			return nil
+		}
+		slots = append(slots, placement.SlotLoad{First: first, Last: load.LastSlot, Share: float64(load.Share)})
+		first = load.LastSlot + 1
+	}
+	if first != shard.LastSlot+1 {
+		return nil
+	}
+	return slots
+}
+
+func (t *loadTracker) recordChange(shard uint32) {
+	if load := t.shards[shard]; load != nil {
+		load.changeCount = load.sampleCount
+	}
+}
+
+// getShardLoad returns the averages of shard, and whether they are too recent to act on.
+func (t *loadTracker) getShardLoad(shard uint32) (_ placement.Load, isCoolingDown bool) {
+	if load := t.shards[shard]; load != nil {
+		return load.Load, load.sampleCount-load.changeCount < t.coolDownCount
+	}
+	return placement.Load{}, true
+}
+
+func (t *loadTracker) getBusyCores(node uint32) float64 {
+	if load := t.nodes[node]; load != nil {
+		return load.busyCores
+	}
+	return 0
+}

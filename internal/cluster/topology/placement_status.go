@@ -1,0 +1,64 @@
+package topology
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/placement"
+)
+
+// minSaturatedFraction is the use of its core from which the status names a shard that no split can relieve.
+const minSaturatedFraction = 0.9
+
+// addPlacementWarnings names what the planner cannot or may not repair.
+func (b *statusBuilder) addPlacementWarnings() {
+	if b.state.Policy.GetPaused() {
+		b.addWarning("placement is paused, so no replica or leader moves for balance or for a site, and no shard is split: run `meridian placement resume`")
+	}
+	for _, record := range b.state.Shards() {
+		measured := b.leaders[record.Id].GetLoad()
+		load := placement.Load{Slots: convertSlotLoads(record, measured.GetSlots())}
+		if hot, isFound := load.FindHotSlot(); isFound && measured.BusyFraction >= minSaturatedFraction {
+			b.addWarning("shard %d uses %.0f%% of one core, and slot %d has %.0f%% of its load: a book or an account cannot use more than one core",
+				record.Id, 100*measured.BusyFraction, hot.First, 100*hot.Share)
+		}
+	}
+	b.addSiteWarnings()
+}
+
+func (b *statusBuilder) addSiteWarnings() {
+	sites := b.state.listActiveSites()
+	if len(sites) < 2 {
+		return
+	}
+	if sites[0] == "" {
+		b.addWarning("only some nodes have a site, so placement ignores the sites: restart the others with --site")
+		return
+	}
+	for _, site := range sites {
+		var groups []string
+		for _, group := range append(slices.Clip(b.status.Shards), b.status.TopologyGroup) {
+			if b.dependsOnSite(group, site) {
+				groups = append(groups, describeGroup(group.Id))
+			}
+		}
+		if len(groups) > 0 {
+			b.addWarning("the loss of site %q would stop %d group(s), such as %s: if this lasts, add nodes in other sites; three sites are enough", site, len(groups), groups[0])
+		}
+	}
+}
+
+// dependsOnSite reports whether the voters of group outside site are no majority.
+func (b *statusBuilder) dependsOnSite(group *meridianv1.GroupStatus, site string) bool {
+	voterCount, siteCount := 0, 0
+	for _, replica := range group.Replicas {
+		if !replica.Voter {
+			continue
+		}
+		if voterCount++; b.state.FindNode(replica.Node).GetLocation().GetSite() == site {
+			siteCount++
+		}
+	}
+	// During a move, the voter that leaves is in another voter set than its successor.
+	return voterCount == len(group.Placement) && voterCount > 0 && 2*siteCount >= voterCount
+}
