@@ -96,6 +96,11 @@ groups:
         expr: avg_over_time(meridian_wal_sync_seconds[5m]) > 0.02
         labels: {severity: ticket}
         annotations: {summary: "Log syncs on {{ $labels.instance }} take over 20 ms."}
+      - alert: MeridianSlowNode
+        expr: avg_over_time(meridian_slow[5m]) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is much slower than its peers, and has lost its leaders and clients: see `meridian status`."}
       - alert: MeridianHighLatency
         expr: histogram_quantile(0.99, sum by (le) (rate(meridian_request_duration_seconds_bucket[1m]))) > 0.064
         for: 5m

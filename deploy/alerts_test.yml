@@ -85,6 +85,8 @@ tests:
       - {series: 'meridian_disk_available_bytes{instance="a"}', values: 1000000-1000x80}
       - {series: 'meridian_disk_full{instance="b"}', values: 1x80}
       - {series: 'meridian_wal_sync_seconds{instance="a"}', values: 0.05x80}
+      - {series: 'meridian_slow{instance="a"}', values: 1x80}
+      - {series: 'meridian_slow{instance="b"}', values: 0x70 1 0x9}
       - {series: 'meridian_request_duration_seconds_bucket{instance="a", le="0.064"}', values: 0+900x80}
       - {series: 'meridian_request_duration_seconds_bucket{instance="a", le="0.128"}', values: 0+1000x80}
       - {series: 'meridian_request_duration_seconds_bucket{instance="a", le="+Inf"}', values: 0+1000x80}
@@ -106,6 +108,7 @@ tests:
           - {labels: '{alertname="MeridianArchiveFailing", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianDiskFillsWithinADay", severity="page"}', value: 2}
           - {labels: '{alertname="MeridianSlowDisk", severity="ticket"}', value: 1}
+          - {labels: '{alertname="MeridianSlowNode", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianHighLatency", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianOverloaded", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianFrequentElections", severity="ticket"}', value: 1}

@@ -33,6 +33,9 @@ const (
 // A relay states a message's source. That adds no trust: every node holds the key that certifies nodes.
 type Network struct {
 	platform.Network
+	// IsSlow, if set before the first frame, names the nodes that relay only when no other hop takes a message.
+	IsSlow func(platform.NodeID) bool
+
 	self    platform.NodeID
 	runtime platform.Runtime
 	layout  atomic.Pointer[Layout]
@@ -138,7 +141,8 @@ func (n *Network) sendMessage(m message) (isSent, hasExited bool) {
 		hasHops = false
 		layout.visitHops(m.previous, n.self, m.destination, func(next hop) bool {
 			isBest := !hasHops
-			if hasHops = true; !isBest && !n.admitLink(next.node, tick) {
+			isAvoided := toleranceTickCount == 0 && next.node != m.destination && n.IsSlow != nil && n.IsSlow(next.node)
+			if hasHops = true; isAvoided || !isBest && !n.admitLink(next.node, tick) {
 				return true
 			}
 			link := n.getLink(next.node)

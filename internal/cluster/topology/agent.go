@@ -37,6 +37,7 @@ type Agent struct {
 	// controller is not nil while this node leads the topology group.
 	controller *controller
 	reconciler reconciler
+	evacuation evacuation
 	cache      cacheWriter
 	freshness  freshnessTracker
 	requests   []*pendingRequest
@@ -61,6 +62,7 @@ func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: cmp.Or(options.Incarnation, options.Runtime.Random()|1)}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
+	a.evacuation.agent = a
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
@@ -117,6 +119,9 @@ func (a *Agent) runTick() {
 	status := a.host.Status()
 	a.recordProgress(status)
 	a.reconciler.runTick(status)
+	if hasChanged := a.evacuation.runTick(status); hasChanged {
+		a.reportTick = tick
+	}
 	if a.unansweredTick != 0 && tick-a.unansweredTick >= getReportTickCount(a.State()) || a.leader == 0 {
 		a.tryNextLeader()
 	}

@@ -47,8 +47,8 @@ func (h *handover) listLedGroups() []replica.GroupStatus {
 	return slices.DeleteFunc(slices.Clone(h.agent.host.Status().Groups), func(group replica.GroupStatus) bool { return group.State != replica.StateLeader })
 }
 
-func (h *handover) getPreferredLeader(group replica.GroupID) uint32 {
-	if placement := h.agent.State().FindGroup(uint32(group)).GetPlacement(); len(placement) > 0 && group != replica.TopologyGroupID {
+func (s State) getPreferredLeader(group replica.GroupID) uint32 {
+	if placement := s.FindGroup(uint32(group)).GetPlacement(); len(placement) > 0 && group != replica.TopologyGroupID {
 		return placement[0]
 	}
 	return 0
@@ -56,7 +56,7 @@ func (h *handover) getPreferredLeader(group replica.GroupID) uint32 {
 
 func (h *handover) awaitPreferences(tickCount int) {
 	isPreferred := func(group replica.GroupStatus) bool {
-		return h.getPreferredLeader(group.Group) == uint32(h.agent.options.NodeID)
+		return h.agent.State().getPreferredLeader(group.Group) == uint32(h.agent.options.NodeID)
 	}
 	if tickCount > 0 && slices.ContainsFunc(h.listLedGroups(), isPreferred) {
 		h.postAfterTicks(1, func() { h.awaitPreferences(tickCount - 1) })
@@ -69,7 +69,7 @@ func (h *handover) startPass() {
 	groups := h.listLedGroups()
 	var peers []uint32
 	for _, group := range groups {
-		peers = append(peers, h.listCaughtUpVoters(group)...)
+		peers = append(peers, listCaughtUpVoters(group)...)
 	}
 	if h.passCount++; h.passCount > maxPassCount {
 		h.done()
@@ -99,7 +99,7 @@ func (h *handover) transferGroups(groups []replica.GroupStatus, batchCount int, 
 	}
 }
 
-func (h *handover) listCaughtUpVoters(group replica.GroupStatus) (nodes []uint32) {
+func listCaughtUpVoters(group replica.GroupStatus) (nodes []uint32) {
 	for _, member := range group.Members {
 		if member.Replica != group.Replica && !member.IsLearner && !member.IsLeaving && member.IsCaughtUp {
 			nodes = append(nodes, uint32(member.Replica.Node()))
@@ -110,11 +110,15 @@ func (h *handover) listCaughtUpVoters(group replica.GroupStatus) (nodes []uint32
 
 // chooseTarget returns the node that should lead group, or 0 if none can. The first pass takes the preferred leader.
 func (h *handover) chooseTarget(group replica.GroupStatus, reports map[uint32]*meridianv1.NodeReport) uint32 {
-	nodes := slices.DeleteFunc(h.listCaughtUpVoters(group), func(node uint32) bool {
+	nodes := slices.DeleteFunc(listCaughtUpVoters(group), func(node uint32) bool {
 		report := reports[node]
 		return report == nil || report.Stopping || isDiskUnwritable(report) || findReplicaReport(report, uint32(group.Group)).GetDamaged()
 	})
-	if preferred := h.getPreferredLeader(group.Group); h.passCount == 1 && slices.Contains(nodes, preferred) {
+	// A slow node takes a group only if no other can.
+	if fastNodes := slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return reports[node].Usage.GetSlowness() != nil }); len(fastNodes) > 0 {
+		nodes = fastNodes
+	}
+	if preferred := h.agent.State().getPreferredLeader(group.Group); h.passCount == 1 && slices.Contains(nodes, preferred) {
 		return preferred
 	}
 	if len(nodes) == 0 {

@@ -155,9 +155,9 @@ func (o *observer) isDead(id uint32) bool {
 	return o.isDown(id) && o.getSilence(id) >= o.tuning.DeadNodeTimeout
 }
 
-// isHealthy reports whether the node is live, and has not recently been down, lost packets or had a slow or full disk.
+// isHealthy reports whether the node is live and not slow, and has not recently been down, lost packets or had a slow or full disk.
 func (o *observer) isHealthy(id uint32) bool {
-	return o.isLive(id) && o.tick >= o.nodes[id].settledTick
+	return o.isLive(id) && o.tick >= o.nodes[id].settledTick && o.nodes[id].report.Usage.GetSlowness() == nil
 }
 
 // getReport returns the latest report of a live node, or nil.

@@ -119,6 +119,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		Incarnation: options.Incarnation,
 	})
+	c.agent.FollowHealth(c.health)
 	detours.CountMajorities = func(isIncluded func(platform.NodeID) bool) (int, int) {
 		return countMajorities(c.agent.State().Shards(), isIncluded)
 	}
@@ -127,6 +128,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		return nil, err
 	}
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
+	c.relay.IsSlow = c.health.IsSlow
 	c.router = routing.NewRouter(routing.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,
 	}, state.BuildSlotMap())
@@ -199,6 +201,7 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 				IsRemoved: node.State == meridianv1.NodeState_NODE_STATE_REMOVED,
 			}
 		}
+		c.health.SetRecordedSlowNodes(state.ListSlowNodes())
 		c.detours.SetMembers(listMemberIDs(state))
 		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.ChooseMaxDirectCount(len(members)))))
 	}

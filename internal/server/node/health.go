@@ -1,10 +1,15 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/health"
 )
@@ -26,4 +31,21 @@ func (s healthSource) ListApplyQueues() (queues []platform.Queue) {
 		queues = append(queues, s.core.machines[id].group.ApplyQueue())
 	}
 	return queues
+}
+
+func formatSlowNodeWarning(node *meridianv1.NodeStatus, slowness *meridianv1.Slowness) string {
+	convertDelay := func(us uint64) time.Duration {
+		return (time.Duration(us) * time.Microsecond).Round(100 * time.Microsecond)
+	}
+	return fmt.Sprintf("node %d is slow, so leaders and clients avoid it: its %s was %v, against %v on most of its peers; check machine %s",
+		node.Id, slowness.Signal, convertDelay(slowness.DelayUs), convertDelay(slowness.PeerDelayUs), node.Location.GetMachine())
+}
+
+func (c *metricsCollector) collectHealth(metrics chan<- prometheus.Metric) {
+	writer := metricWriter{metrics: metrics}
+	writer.addFlag("slow", "1 while leaders and clients avoid this node, because it is or was much slower than its peers.", c.core.health.IsSlow(c.nodeID))
+	for signal, delay := range c.core.health.GetDelays() {
+		writer.labels = prometheus.Labels{"signal": strings.ReplaceAll(health.Signal(signal).String(), " ", "_")}
+		writer.addGauge("health_delay_seconds", "The median over half a second of a delay by which nodes are compared.", delay.Seconds())
+	}
 }

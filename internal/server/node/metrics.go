@@ -47,6 +47,7 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	host := c.core.Host().Status()
 	c.collectNode(metricWriter{metrics: metrics}, host)
 	collectStages(metrics, c.tracer)
+	c.collectHealth(metrics)
 	for _, group := range host.Groups {
 		writer := metricWriter{metrics, prometheus.Labels{"group": strconv.Itoa(int(group.Group))}}
 		if group.Group == replica.TopologyGroupID {

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 )
 
-// listUsageWarnings returns the warnings about the nodes' clocks and archives.
+// listUsageWarnings returns the warnings about the nodes' clocks, speed and archives.
 func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 	var waitingNodes []uint32
 	for _, node := range nodes {
@@ -23,6 +23,9 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 			}
 			warnings = append(warnings, fmt.Sprintf("the clock of node %d is %v %s the cluster's time: check the time synchronization of machine %s",
 				node.Id, offset.Abs().Round(time.Millisecond), direction, node.Location.GetMachine()))
+		}
+		if slowness := node.Usage.GetSlowness(); slowness != nil {
+			warnings = append(warnings, formatSlowNodeWarning(node, slowness))
 		}
 		if cause := node.Usage.GetArchiveError(); cause != "" {
 			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
