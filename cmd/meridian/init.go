@@ -25,14 +25,14 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster: its credentials and its first node's data directory",
 		Long: "Create a cluster. Run this once, on the machine of the first node. Then start that node, and let the\n" +
 			"others join it. The shards are spread over all nodes as soon as --nodes of them are running.",
-		Example: "  meridian init --nodes 6 --shards 12 --address ledger1:7400,ledger2:7400",
+		Example: "  meridian init --nodes 6 --address ledger1:7400,ledger2:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return createCluster(command, options, "")
 		},
 	}
 	addInitFlags(command, &options)
-	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards (default --nodes)")
+	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards to start with; busy ones split by themselves (default --nodes)")
 	return command
 }
 

@@ -45,7 +45,8 @@ func newRootCommand() *cobra.Command {
 	}{
 		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand()}},
 		{"Operations:", []*cobra.Command{
-			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(), newFinalizeUpgradeCommand(),
+			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newPlacementCommand(), newSplitCommand(),
+			newFinalizeUpgradeCommand(),
 		}},
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),

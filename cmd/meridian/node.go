@@ -58,6 +58,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertisedPeerAddress, "peer-advertise", "", "HOST:PORT at which nodes reach --peer-listen (default its host, or that of --advertise)")
 	flags.StringVar(&config.Machine, "machine", "", "name of this machine (default its host name)")
 	flags.StringVar(&config.Rack, "rack", "", "name of this machine's rack or zone (default --machine)")
+	flags.StringVar(&config.Site, "site", "", "name of this rack's data center or region (default the one that the node last declared)")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "client addresses of one or more nodes of the cluster")
 	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
 	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.FindDefaultMemoryLimit()), "memory that the process aims to stay within")

@@ -17,7 +17,8 @@ func newSplitCommand() *cobra.Command {
 		Use:   "split",
 		Short: "Split shards while they serve",
 		Long: "Move the upper half of a shard's slots to a new shard on the same nodes. The cluster then spreads\n" +
-			"the replicas over its nodes by itself. Shards cannot be merged.",
+			"the replicas over its nodes by itself. It also splits busy shards by itself, so use this only to prepare\n" +
+			"for a load that has not begun. Shards cannot be merged.",
 		Example: "  meridian split --shard 2\n  meridian split --to 24",
 		Args:    cobra.NoArgs,
 	}

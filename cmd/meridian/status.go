@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -94,23 +95,27 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	if status.ActiveVersion != 0 {
 		fmt.Fprintf(table, "It is at cluster version %d.\n", status.ActiveVersion)
 	}
-	fmt.Fprintln(table, "\nNODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tBINARY")
+	if status.Policy != nil {
+		fmt.Fprintln(table, describePolicy(status))
+	}
+	fmt.Fprintln(table, "\nNODE\tSTATE\tADDRESS\tMACHINE\tRACK\tSITE\tREPLICAS\tLEADERS\tCORES\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tBINARY")
 	for _, node := range status.Nodes {
-		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-"
+		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-\t-"
 		if node.Live {
-			usage = fmt.Sprintf("%d\t%s\t%s\t%.1f ms", node.Usage.GetConnectionCount(), humanize.IBytes(node.Usage.GetRssBytes()),
-				humanize.IBytes(node.Usage.GetDiskAvailableBytes()), float64(node.Usage.GetSyncLatencyUs())/1000)
+			usage = fmt.Sprintf("%.1f/%d\t%d\t%s\t%s\t%.1f ms", node.Usage.GetBusyCores(), node.Usage.GetCoreCount(), node.Usage.GetConnectionCount(),
+				humanize.IBytes(node.Usage.GetRssBytes()), humanize.IBytes(node.Usage.GetDiskAvailableBytes()), float64(node.Usage.GetSyncLatencyUs())/1000)
 		} else {
 			state += ", DOWN"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", node.Id, state, node.Location.GetClientAddress(),
-			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage, formatBinary(node.Binary))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", node.Id, state, node.Location.GetClientAddress(),
+			node.Location.GetMachine(), node.Location.GetRack(), cmp.Or(node.Location.GetSite(), "-"), node.ReplicaCount, node.LeaderCount, usage, formatBinary(node.Binary))
 	}
-	fmt.Fprintln(table, "\nSHARD\tSLOTS\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
+	fmt.Fprintln(table, "\nSHARD\tSLOTS\tCOMMANDS/S\tBUSY\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
 	for _, shard := range status.Shards {
-		fmt.Fprintf(table, "%d\t%d-%d\t%s\n", shard.Id, shard.FirstSlot, shard.LastSlot, formatGroup(shard))
+		fmt.Fprintf(table, "%d\t%d-%d\t%s\t%s\n", shard.Id, shard.FirstSlot, shard.LastSlot, formatShardLoad(shard.Load), formatGroup(shard))
 	}
-	fmt.Fprintf(table, "topology\t-\t%s\n", formatGroup(status.TopologyGroup))
+	fmt.Fprintf(table, "topology\t-\t-\t-\t%s\n", formatGroup(status.TopologyGroup))
+	printPlacementChanges(table, status)
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(table, "\nWarning: %s.\n", warning)
 	}

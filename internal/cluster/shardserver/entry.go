@@ -156,6 +156,9 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	}
 	s.history.Flush()
 	s.proposer.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
+	if s.leadership != 0 {
+		s.measureEntry(data, calls, startTime)
+	}
 	s.publishStats(1)
 	s.limitMemory()
 	if s.shard.GetTakenSplit() != nil {

@@ -129,6 +129,7 @@ type Server struct {
 	revocations revocationState
 	ticks       tickState
 	probeIndex  int
+	load        loadMeter
 	monitor     leaderMonitor
 	closed      bool
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.

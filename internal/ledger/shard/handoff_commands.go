@@ -18,3 +18,12 @@ func VisitHandedOffActions(packet []byte, visit func(encoded []byte)) {
 		}
 	})
 }
+
+// VisitCommands calls visit with each encoded command that packet asks its receiver to execute. It may be malformed.
+func VisitCommands(packet []byte, visit func(encoded []byte)) {
+	channel.VisitMessages(packet, func(message []byte) {
+		if len(message) > 0 && messageRoles[message[0]] == startsFragment {
+			visit((&input{data: message, kind: messageType(message[0])}).getCommand())
+		}
+	})
+}

@@ -27,6 +27,8 @@ type Config struct {
 	AdvertisedAddress, AdvertisedPeerAddress string
 	// Machine defaults to the host name, and Rack to Machine. They are fixed at the node's first start.
 	Machine, Rack string
+	// Site defaults to the one that the node last declared.
+	Site string
 	// Seeds holds client addresses of the cluster. The node joins there if the data directory is empty, which
 	// needs ReadJoinToken. Otherwise it asks them for its peers' addresses if it finds no topology leader.
 	Seeds         []string
@@ -73,11 +75,11 @@ func (c *Config) resolve() (*meridianv1.NodeLocation, error) {
 	}
 	location.PeerAddress = cmp.Or(c.AdvertisedPeerAddress, buildAdvertisedAddress(peerHost, peerPort, advertisedHost))
 	location.Machine = cmp.Or(c.Machine, hostName)
-	location.Rack = cmp.Or(c.Rack, location.Machine)
+	location.Rack, location.Site = cmp.Or(c.Rack, location.Machine), c.Site
 	return location, topology.ValidateLocation(location)
 }
 
-// keepDeclaredLocation gives location the machine and rack that the topology has for the node, if any.
+// keepDeclaredLocation gives location the machine and rack that the topology has for the node, if any, and the site unless it has one.
 func (c *Config) keepDeclaredLocation(location, declared *meridianv1.NodeLocation) error {
 	if declared == nil {
 		return nil
@@ -86,7 +88,7 @@ func (c *Config) keepDeclaredLocation(location, declared *meridianv1.NodeLocatio
 		return fmt.Errorf("--machine %q --rack %q: this node has declared machine %q and rack %q; to move it, join again at the same peer address with an empty data directory",
 			c.Machine, c.Rack, declared.Machine, declared.Rack)
 	}
-	location.Machine, location.Rack = declared.Machine, declared.Rack
+	location.Machine, location.Rack, location.Site = declared.Machine, declared.Rack, cmp.Or(c.Site, declared.Site)
 	return nil
 }
 

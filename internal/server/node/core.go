@@ -65,9 +65,10 @@ type CoreOptions struct {
 	MachineFS *diskwait.FS
 	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
 	OnTopologyChange func(changes *meridianv1.Topology)
-	// Incarnation and MeasureUsage are those of topology.Options.
+	// Incarnation, MeasureUsage and MeasureLoad are those of topology.Options.
 	Incarnation  uint64
 	MeasureUsage func(*meridianv1.NodeUsage)
+	MeasureLoad  func(*meridianv1.NodeReport)
 	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
 	AcceptsClockSteps bool
 	// Fence is that of detour.Network.
@@ -117,7 +118,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
-		Incarnation: options.Incarnation,
+		Incarnation: options.Incarnation, MeasureLoad: c.measureLoad,
 	})
 	c.agent.FollowHealth(c.health)
 	detours.CountMajorities = func(isIncluded func(platform.NodeID) bool) (int, int) {

@@ -267,11 +267,11 @@ func (p *process) openCore() (err error) {
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
-		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
-		ResidentBytes:    budget.residentBytes,
-		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
-		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
-		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
+		MachineFS:      diskwait.NewFS(files, p.waitForDiskSpace),
+		ResidentBytes:  budget.residentBytes,
+		Shards:         shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
+		ReplicaTuning:  replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
+		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: new(cpuMeter).measureLoad,
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,10 +34,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			usage.LatencyCounts = append(usage.LatencyCounts, uint64(count))
 		}
 	}
-	var resources syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
-		usage.CpuNsTotal = uint64(resources.Utime.Nano() + resources.Stime.Nano())
-	}
+	usage.CpuNsTotal = uint64(readCPUTime())
 	if disk, err := vfs.Default.GetDiskUsage(p.config.DataDirectory); err == nil {
 		usage.DiskAvailableBytes = disk.AvailBytes
 	}

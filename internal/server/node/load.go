@@ -1,0 +1,54 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// cpuWindow is the least time over which the use of the cores is measured.
+const cpuWindow = 250 * time.Millisecond
+
+// measureLoad adds the loads of the led shards to report, and then the figures of CoreOptions.MeasureLoad.
+func (c *Core) measureLoad(report *meridianv1.NodeReport) {
+	for _, replica := range report.Replicas {
+		if machine := c.findMachine(command.ShardID(replica.Group)); replica.Leader && machine != nil {
+			replica.Load = machine.GetLoad()
+		}
+	}
+	if c.options.MeasureLoad != nil {
+		c.options.MeasureLoad(report)
+	}
+}
+
+// cpuMeter measures how many cores the process keeps busy. It is safe for concurrent use.
+type cpuMeter struct {
+	mutex        sync.Mutex
+	startTime    time.Time
+	startCPUTime time.Duration
+	busyCores    float32
+}
+
+func (m *cpuMeter) measureLoad(report *meridianv1.NodeReport) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow {
+		cpuTime := readCPUTime()
+		m.busyCores = float32((cpuTime - m.startCPUTime).Seconds() / elapsed.Seconds())
+		m.startTime, m.startCPUTime = time.Now(), cpuTime
+	}
+	report.Usage.CoreCount, report.Usage.BusyCores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU())), m.busyCores
+}
+
+// readCPUTime returns the CPU time of the process, or 0 if the operating system does not provide it.
+func readCPUTime() time.Duration {
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) != nil {
+		return 0
+	}
+	return time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
+}
