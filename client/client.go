@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +29,6 @@ import (
 type Client struct {
 	options   Options
 	tlsConfig *tls.Config
-	// addresses starts with the preferred address.
-	addresses []string
 	rotation  dial.Rotation
 	startTime time.Time
 	lifetime  context.Context
@@ -58,7 +55,9 @@ type Client struct {
 	timerDeadline time.Duration
 	failoverState
 	renewalLinkState
-	router router
+	book       addressBook
+	relocation relocation
+	router     router
 	// subscriptions holds those that are not closed.
 	subscriptions map[subscriptionKey]*Subscription
 	// lastSubscriptionID is that of the latest Subscription.
@@ -74,7 +73,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
+	c := &Client{options: options, tlsConfig: tlsConfig, book: newAddressBook(&options), startTime: time.Now()}
 	c.events.recorder, c.router.isDisabled = options.Recorder, options.DisableRouting
 	c.events.role = parseTokenRole(options.Credentials.Token)
 	c.subscriptions = map[subscriptionKey]*Subscription{}
@@ -85,21 +84,8 @@ func New(options Options) (*Client, error) {
 	defer c.mutex.Unlock()
 	c.timer = time.AfterFunc(time.Hour, c.runMaintenance)
 	c.timer.Stop()
-	c.startConnecting(c.addresses)
+	c.startConnecting(c.book.configured)
 	return c, nil
-}
-
-func orderAddresses(options *Options) []string {
-	addresses := slices.Compact(slices.Sorted(slices.Values(options.Credentials.Addresses)))
-	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
-	if options.PreferredAddress == "" {
-		return addresses
-	}
-	return append([]string{options.PreferredAddress}, removeAddress(addresses, options.PreferredAddress)...)
-}
-
-func removeAddress(addresses []string, removed string) []string {
-	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == removed })
 }
 
 // Dial is New followed by WaitUntilConnected.

@@ -123,6 +123,10 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		}
 		return completions
 	}
+	if response.tag == adviceTag {
+		c.handleAdvice(source, response.encoded)
+		return completions
+	}
 	failure := response.failure
 	class := getCodeClass(failure.GetCode())
 	if source == c.link {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestKnownIssueConsecutiveLargeTransferIsRestarted(t *testing.T) {
-	ledger := &Client{addresses: []string{"first", "second"}}
+	ledger := &Client{book: addressBook{configured: []string{"first", "second"}}}
 	ledger.link = new(link)
 	ledger.link.input.frameBytes.Store(5 << 20)
 	if !ledger.shouldKeepHomeLink() {

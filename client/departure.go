@@ -1,11 +1,6 @@
 package client
 
-import (
-	"math/rand/v2"
-	"time"
-
-	"github.com/dovetailforge/meridian/api/wire"
-)
+import "time"
 
 const (
 	// retiredLinkInterval is the period at which a retired link is checked for calls.
@@ -19,42 +14,26 @@ const (
 func (c *Client) handleStopNotice(source *link) {
 	switch {
 	case source == c.link:
-		go c.leaveNode(source, append(c.listAddressesAfter(source.address), source.address))
+		source.isStopping = true
+		c.planRelocation()
 	case source.leader.link != source:
 	case c.isRenewalLink(source):
 		c.closeRenewalLink()
-	default:
-		source.leader.link = nil
-		c.suspendLeader(source.leader, c.getElapsedTime())
-		c.retireLink(source)
+	case !source.leader.isRetired:
+		c.leaveLeader(source)
 	}
 }
 
-// leaveNode replaces the home link stopping, unless that ends first. The random delay spreads the handshakes of the node's
-// clients. The node's own address is the last, for a load balancer.
-func (c *Client) leaveNode(stopping *link, addresses []string) {
-	for delay := rand.N(wire.MaxDepartureDelay); ; delay = addJitter(minDialStagger) {
-		select {
-		case <-time.After(delay):
-		case <-stopping.lifetime.Done():
-			return
-		}
-		if dialed, err := c.dialAnyAddress(stopping.lifetime, addresses, minDialStagger); err == nil {
-			c.switchHomeLink(stopping, dialed)
-			return
-		}
-	}
+// leaveLeader sends no new call on the direct link source.
+func (c *Client) leaveLeader(source *link) {
+	source.leader.link = nil
+	c.suspendLeader(source.leader, c.getElapsedTime())
+	c.retireLink(source)
 }
 
 // switchHomeLink replaces the home link previous with next, and leaves the calls that were sent on previous to it.
 // Session calls, which include subscriptions, are sent again.
 func (c *Client) switchHomeLink(previous, next *link) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.link != previous {
-		next.cancel()
-		return
-	}
 	for pending := range c.table.iteratePending {
 		if pending.state == stateSent && pending.directLink == nil && pending.kind != kindSession {
 			pending.directLink = previous

@@ -26,7 +26,7 @@ type leader struct {
 	link *link
 	// resumeTime is when the last suspension, which lasts for suspension, ends.
 	resumeTime, suspension time.Duration
-	// isRetired marks the owner of a link to a stopping node, whose calls are never overdue.
+	// isRetired marks the owner of a link that the client is leaving, whose calls are never overdue.
 	isRetired bool
 }
 

@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +21,6 @@ const (
 	outageDialStagger = 2 * time.Second
 	minReconnectDelay = 20 * time.Millisecond
 	maxReconnectDelay = time.Second
-	// preferredProbeDelay is the least time between attempts to return to the preferred address.
-	preferredProbeDelay = 10 * time.Second
 )
 
 // failoverState is the part of Client, under its mutex, that chooses the node.
@@ -41,8 +39,7 @@ type failoverState struct {
 	// connectError is why the latest round of dials failed, or nil.
 	connectError error
 	// linkChanged is closed and replaced when link or connectError changes.
-	linkChanged        chan struct{}
-	preferredProbeTime time.Duration
+	linkChanged chan struct{}
 	failureDetector
 }
 
@@ -66,7 +63,7 @@ func (c *Client) WaitUntilConnected(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return errors.Join(fmt.Errorf("no connection to %v: %w", c.addresses, ctx.Err()), err)
+			return errors.Join(fmt.Errorf("no connection to %v: %w", c.book.configured, ctx.Err()), err)
 		}
 	}
 }
@@ -88,14 +85,6 @@ func (c *Client) isCredentialError(err error) bool {
 	return isCertificateError && !c.hasConnected.Load() || getCodeClass(GetCode(err)) == classRefused
 }
 
-// checkPreferredAddress moves the client back after a failover, so that load stays spread over the nodes.
-func (c *Client) checkPreferredAddress(now time.Duration) {
-	if now >= c.preferredProbeTime && c.link.address != c.addresses[0] && !c.isProbing {
-		c.preferredProbeTime = now + addJitter(preferredProbeDelay)
-		c.startProbe(c.addresses[:1], c.replaceLink)
-	}
-}
-
 // tryNextNode moves the client to the next node that answers, unless its link is younger than minLinkAge.
 // During a large transfer it moves only the renewal link.
 func (c *Client) tryNextNode(minLinkAge time.Duration) {
@@ -109,16 +98,10 @@ func (c *Client) tryNextNode(minLinkAge time.Duration) {
 		if c.renewalNode.link != nil {
 			address = c.renewalNode.address
 		}
-		c.startProbe(append(c.listAddressesAfter(address), address), c.replaceRenewalLink)
-	} else if len(c.addresses) > 1 {
-		c.startProbe(c.listAddressesAfter(address), c.replaceLink)
+		c.startProbe(append(c.book.listAfter(address), address), c.replaceRenewalLink)
+	} else if c.book.hasSeveral() {
+		c.startProbe(c.book.listAfter(address), c.replaceLink)
 	}
-}
-
-// listAddressesAfter returns the other addresses in cyclic order, so that repeated failovers try all of them.
-func (c *Client) listAddressesAfter(address string) []string {
-	index := slices.Index(c.addresses, address)
-	return slices.Concat(c.addresses[index+1:], c.addresses[:index])
 }
 
 func (c *Client) startProbe(addresses []string, installLink func(*link)) {
@@ -147,18 +130,20 @@ func (c *Client) dropLink(failed *link) {
 		c.closeDirectLink(failed)
 	} else if c.link == failed {
 		c.replaceLink(nil)
-		c.startConnecting(append(c.listAddressesAfter(failed.address), failed.address))
+		c.startConnecting(append(c.book.listAfter(failed.address), failed.address))
 	}
 }
 
 // replaceLink closes the current link and queues again what was sent on it. next may be nil.
 func (c *Client) replaceLink(next *link) {
+	now := c.getElapsedTime()
 	if c.link != nil {
 		c.link.cancel()
 		c.link.wakeWriter()
+		c.relocation.leftAddress, c.relocation.leftTime = cmp.Or(c.link.advice.GetOwnAddress(), c.link.address), now
 	}
-	now := c.getElapsedTime()
-	c.link, c.linkTime, c.preferredProbeTime = next, now, now+addJitter(preferredProbeDelay)
+	c.link, c.linkTime = next, now
+	c.planRelocation()
 	c.hasTransferEnded = false
 	c.recordProgress(now)
 	c.setConnectError(nil)
@@ -170,7 +155,7 @@ func (c *Client) replaceLink(next *link) {
 	c.resendCalls(now)
 	c.resumeSubscriptions()
 	go c.runLink(next)
-	c.wakeWriter()
+	next.wakeWriter()
 }
 
 // resendCalls queues the pending calls for a new link, or moves them to the backlog if they have waited for long.
@@ -222,7 +207,9 @@ func (c *Client) runConnector(ctx context.Context, addresses []string, stagger t
 		case <-time.After(addJitter(delay)):
 		case <-ctx.Done():
 		}
-		addresses, stagger = c.addresses, outageDialStagger
+		c.mutex.Lock()
+		addresses, stagger = c.book.listAll(), outageDialStagger
+		c.mutex.Unlock()
 	}
 }
 

@@ -123,7 +123,7 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 		c.slowTime = now
 	}
 	switch silence := now - c.livenessTime; {
-	case c.unreachableTime != 0 && now-max(c.unreachableTime, c.suspicionTime) >= unreachableFactor*timeout && len(c.addresses) > 1:
+	case c.unreachableTime != 0 && now-max(c.unreachableTime, c.suspicionTime) >= unreachableFactor*timeout && c.book.hasSeveral():
 		c.startFailover(now, suspicionPartitioned)
 	case silence < pingDelay:
 		return c.livenessTime + pingDelay
@@ -141,7 +141,7 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 
 func (c *Client) startFailover(now time.Duration, cause suspicion) {
 	c.suspicion, c.suspicionTime, c.recentSuspicionCount = cause, now, min(c.recentSuspicionCount+1, maxSuspicionShift)
-	addresses := c.listAddressesAfter(c.link.address)
+	addresses := c.book.listAfter(c.link.address)
 	if cause == suspicionSilent { // The fault may be in the TCP connection alone.
 		addresses = append(addresses, c.link.address)
 	}

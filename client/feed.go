@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +27,8 @@ const (
 	maxFeedAttemptsPerTimeout = 3
 	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after it last advanced.
 	finiteFeedRetryTimeout = 2 * time.Minute
-	// feedRoutesInterval is how often a feed asks its node for the addresses of others.
-	feedRoutesInterval = time.Second
-	// With fewer than minFeedLeaderCount leaders, which one failure could take, a feed also asks for the other nodes.
-	minFeedLeaderCount = 8
+	// feedAdviceInterval is how often a feed asks its node which nodes to use.
+	feedAdviceInterval = time.Second
 )
 
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
@@ -52,12 +51,14 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 			return nil
 		case errors.Is(err, ErrRejected):
 			return err
+		case reader.nextAddress != "":
+			continue
 		}
 		if reader.failureCount++; reader.failureCount == 1 {
 			retryDeadline = time.Now().Add(finiteFeedRetryTimeout)
 		}
 		if request.GetStopAtPresent() && time.Now().After(retryDeadline) {
-			return fmt.Errorf("no node of %v has served the feed for %v: %w", slices.Concat(c.addresses, reader.listLearnedAddresses()), finiteFeedRetryTimeout, err)
+			return fmt.Errorf("no node of %v has served the feed for %v: %w", slices.Concat(c.book.configured, reader.listLearnedAddresses()), finiteFeedRetryTimeout, err)
 		}
 		if c.options.OnFeedRetry != nil && ctx.Err() == nil {
 			c.options.OnFeedRetry(err)
@@ -80,8 +81,10 @@ type feedReader struct {
 	// These count the attempts on each kind of address.
 	configuredAttemptCount, learnedAttemptCount int
 	rotation                                    dial.Rotation
-	// learnedAddresses is from the latest routes or status.
+	// learnedAddresses is from the latest NodeAdvice.
 	learnedAddresses atomic.Pointer[[]string]
+	// nextAddress is set if the latest attempt was ended in order to move there.
+	nextAddress string
 }
 
 // listLearnedAddresses omits the configured addresses.
@@ -90,13 +93,17 @@ func (r *feedReader) listLearnedAddresses() []string {
 	if learned == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(*learned), func(address string) bool { return slices.Contains(r.client.addresses, address) })
+	return slices.DeleteFunc(slices.Clone(*learned), func(address string) bool { return slices.Contains(r.client.book.configured, address) })
 }
 
 // selectAddress returns the address for the next attempt. The first retry and every second one after it take a configured address,
 // because a client behind a load balancer may reach no other.
 func (r *feedReader) selectAddress() string {
-	addresses, attemptCount := r.client.addresses, &r.configuredAttemptCount
+	if address := r.nextAddress; address != "" {
+		r.nextAddress = ""
+		return address
+	}
+	addresses, attemptCount := r.client.book.configured, &r.configuredAttemptCount
 	if learned := r.listLearnedAddresses(); len(learned) > 0 && r.failureCount%2 == 0 {
 		addresses, attemptCount = learned, &r.learnedAttemptCount
 	}
@@ -104,55 +111,64 @@ func (r *feedReader) selectAddress() string {
 	return addresses[(*attemptCount-1)%len(addresses)]
 }
 
-// learnAddresses keeps learnedAddresses current until ctx ends, so that the feed outlasts the nodes of the credentials.
-func (r *feedReader) learnAddresses(ctx context.Context, connection *grpc.ClientConn) {
-	request := &meridianv1.Request{Body: &meridianv1.Request_GetRoutes{GetRoutes: &meridianv1.GetRoutes{}}}
-	for leaderCount := 0; ; {
-		response, _ := meridianv1.NewLedgerClient(connection).Call(ctx, request)
-		if routes := response.GetRoutes(); len(routes.GetAddresses()) > 0 {
-			leaderCount, request.GetGetRoutes().KnownDigest = len(routes.Addresses), routes.Digest
-			if leaderCount >= minFeedLeaderCount || r.learnedAddresses.Load() == nil {
-				r.learnedAddresses.Store(&routes.Addresses)
-			}
-		}
-		if leaderCount < minFeedLeaderCount {
-			if addresses := fetchNodeAddresses(ctx, connection); len(addresses) > 0 {
-				r.learnedAddresses.Store(&addresses)
+// followAdvice keeps learnedAddresses current until ctx ends, so that the feed outlasts the nodes of the credentials.
+// If the node of connection should be left, it returns the address of one that has answered and should not.
+func (r *feedReader) followAdvice(ctx context.Context, connection *grpc.ClientConn) (nextAddress string) {
+	for {
+		if advice := r.fetchAdvice(ctx, connection); len(advice.GetAddresses()) > 0 {
+			if r.learnedAddresses.Store(&advice.Addresses); advice.ShouldLeave && r.isUsable(ctx, advice.Addresses[0]) {
+				return advice.Addresses[0]
 			}
 		}
 		select {
-		case <-time.After(feedRoutesInterval):
+		case <-time.After(feedAdviceInterval):
 		case <-ctx.Done():
-			return
+			return ""
 		}
 	}
 }
 
-// fetchNodeAddresses returns the client addresses of the cluster's nodes, or nil after an error.
-func fetchNodeAddresses(ctx context.Context, connection *grpc.ClientConn) (addresses []string) {
-	status, _ := meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
-	for _, node := range status.GetNodes() {
-		if address := node.GetLocation().GetClientAddress(); address != "" && node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
-			addresses = append(addresses, address)
-		}
+// fetchAdvice returns nil after an error.
+func (r *feedReader) fetchAdvice(ctx context.Context, connection *grpc.ClientConn) *meridianv1.NodeAdvice {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	response, _ := meridianv1.NewLedgerClient(connection).Call(ctx, newFollowRequest(r.client.book.clientKey))
+	return response.GetNodeAdvice()
+}
+
+func (r *feedReader) isUsable(ctx context.Context, address string) bool {
+	connection, err := r.dialNode(address)
+	if err != nil {
+		return false
 	}
-	return addresses
+	defer connection.Close()
+	advice := r.fetchAdvice(ctx, connection)
+	return advice != nil && !advice.ShouldLeave
+}
+
+func (r *feedReader) dialNode(address string) (*grpc.ClientConn, error) {
+	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
+	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation}
+	return dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
 }
 
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
-	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
-	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation}
-	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
+	connection, err := r.dialNode(address)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	// Another attempt follows only if this one fails.
+	// Another attempt follows only if this one fails, or leaves the node.
 	defer r.rotation.ReportFailure(address)
+	var follower sync.WaitGroup
+	defer follower.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if !r.client.options.DisableRouting {
-		go r.learnAddresses(ctx, connection)
+		follower.Go(func() {
+			r.nextAddress = r.followAdvice(ctx, connection)
+			cancel()
+		})
 	}
 	return r.readBatches(ctx, meridianv1.NewLedgerClient(connection))
 }
@@ -161,7 +177,7 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.addresses), maxFeedAttemptsPerTimeout), 8))
+	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.book.configured), maxFeedAttemptsPerTimeout), 8))
 	watchdog, startTime := time.AfterFunc(timeout, cancel), time.Now()
 	defer watchdog.Stop()
 	stream, err := ledger.Feed(ctx, r.request)

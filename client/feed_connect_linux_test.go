@@ -40,7 +40,7 @@ func TestFeedConnectTimeoutDoesNotGrowWithRetries(t *testing.T) {
 	// Without connectTimeout, the attempt lasts for gRPC's own timeout of 20 s.
 	const timeout = 19 * time.Second
 	address := listenWithFullBacklog(t, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	ledger := &Client{addresses: []string{address}, tlsConfig: &tls.Config{MinVersion: tls.VersionTLS13}}
+	ledger := &Client{book: addressBook{configured: []string{address}}, tlsConfig: &tls.Config{MinVersion: tls.VersionTLS13}}
 	ledger.options.Credentials = &Credentials{}
 	reader := feedReader{client: ledger, request: &meridianv1.FeedRequest{}, failureCount: 10}
 	ctx, cancel := context.WithCancel(t.Context())

@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/server/steering"
 )
 
 // slowRecordFeed sends an empty batch, and ends after longer than the SDK's first timeout, as when it fetches a large record.
@@ -44,52 +45,32 @@ func TestFeedTimeoutGrowsDespiteEmptyBatches(t *testing.T) {
 	}
 }
 
-// fixedStatus lists one node, and reports each call.
-type fixedStatus struct {
-	meridianv1.UnimplementedClusterServer
+// feedAdviser answers only unary calls, which a feed makes. It advises one node, and reports each call.
+type feedAdviser struct {
 	address atomic.Value
 	onCall  func()
 }
 
-func (s *fixedStatus) GetStatus(context.Context, *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
-	s.onCall()
-	return &meridianv1.ClusterStatus{Nodes: []*meridianv1.NodeStatus{{Location: &meridianv1.NodeLocation{ClientAddress: s.address.Load().(string)}}}}, nil
+func (a *feedAdviser) GetResponse(uint64) []byte {
+	a.onCall()
+	encoded, _ := (&meridianv1.Response{NodeAdvice: &meridianv1.NodeAdvice{Addresses: []string{a.address.Load().(string)}}}).MarshalVT()
+	return encoded
 }
 
-func TestFeedOutlastsTheOnlyLeader(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.NewCluster(t)
-	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
-	defer cancel()
-	var callCount atomic.Int64
-	status := &fixedStatus{}
-	leader := cluster.StartNode(gateway.Options{Queries: idleFeed{}}, func(g *gateway.Gateway) {
-		meridianv1.RegisterClusterServer(g.Registrar(meridianv1.Role_ROLE_READER), status)
-		status.onCall = func() {
-			if callCount.Add(1) == 2 { // The second call follows the response to the first.
-				go g.Close()
-			}
-		}
-	})
-	ledger := cluster.Dial(client.Options{})
-	status.address.Store(cluster.StartNode(gateway.Options{Queries: failingFeed{}}).Address)
-	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
-		t.Fatalf("Feed returned %v after the end of %s, expected the end of the other node's feed", err, leader.Address)
-	}
-}
+func (*feedAdviser) AddFollower(context.Context, steering.Stream, uint64, uint64) {}
 
-// interruptedFeed fails failureCount times, each after a call of waitForStatus, and then ends.
+// interruptedFeed fails failureCount times, each after a call of waitForAdvice, and then ends.
 type interruptedFeed struct {
 	gateway.Queries
 	failureCount  *atomic.Int64
-	waitForStatus func()
+	waitForAdvice func()
 }
 
 func (f interruptedFeed) Feed(context.Context, *meridianv1.FeedRequest, func(*meridianv1.FeedBatch) error) error {
 	if f.failureCount.Add(-1) < 0 {
 		return nil
 	}
-	f.waitForStatus()
+	f.waitForAdvice()
 	return errors.New("the connection is lost")
 }
 
@@ -103,19 +84,17 @@ func TestFeedRetriesAConfiguredAddressBeforeALearnedOne(t *testing.T) {
 	failureCount.Store(1)
 	learned, endWait := context.WithCancel(ctx)
 	defer endWait()
-	status := &fixedStatus{onCall: func() {
+	feed := interruptedFeed{failureCount: &failureCount, waitForAdvice: func() { <-learned.Done() }}
+	adviser := &feedAdviser{onCall: func() {
 		if callCount.Add(1) == 2 { // The second call follows the response to the first.
 			endWait()
 		}
 	}}
-	feed := interruptedFeed{failureCount: &failureCount, waitForStatus: func() { <-learned.Done() }}
-	cluster.StartNode(gateway.Options{Queries: feed}, func(g *gateway.Gateway) {
-		meridianv1.RegisterClusterServer(g.Registrar(meridianv1.Role_ROLE_READER), status)
-	})
+	cluster.StartNode(gateway.Options{Queries: feed, Adviser: adviser})
 	var retryCount int
 	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
 	learnedNode := cluster.StartNode(gateway.Options{Queries: idleFeed{}})
-	status.address.Store(learnedNode.Address)
+	adviser.address.Store(learnedNode.Address)
 	learnedNode.Gateway.Close()
 	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount != 1 {
 		t.Fatalf("Feed returned %v after %d retries, expected nil after 1", err, retryCount)

@@ -20,7 +20,7 @@ func TestOnlyAFiniteFeedStopsRetrying(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*finiteFeedRetryTimeout)
 			defer cancel()
 			// The port is out of range, so each dial fails without a socket.
-			ledger := &Client{lifetime: t.Context(), addresses: []string{"127.0.0.1:70000"}, tlsConfig: &tls.Config{MinVersion: tls.VersionTLS13}}
+			ledger := &Client{lifetime: t.Context(), book: addressBook{configured: []string{"127.0.0.1:70000"}}, tlsConfig: &tls.Config{MinVersion: tls.VersionTLS13}}
 			ledger.options.Credentials = &Credentials{}
 			ledger.options.Retry = RetryPolicy{MinBackoff: time.Second, MaxBackoff: 10 * time.Second}
 			err := ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: stopAtPresent}, func(*meridianv1.FeedBatch) error { return nil })
@@ -65,7 +65,7 @@ func TestFeedTimeoutIsResetOnlyAfterSteadyProgress(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var lastBatchTime time.Time
-			reader := feedReader{client: &Client{addresses: []string{"node"}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
+			reader := feedReader{client: &Client{book: addressBook{configured: []string{"node"}}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
 			reader.consume = func(*meridianv1.FeedBatch) error {
 				lastBatchTime = time.Now()
 				return nil
@@ -81,7 +81,7 @@ func TestFeedTimeoutIsResetOnlyAfterSteadyProgress(t *testing.T) {
 func TestFeedTimeoutIsResetForABusyConsumer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lastBatchTime time.Time
-		reader := feedReader{client: &Client{addresses: []string{"node"}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
+		reader := feedReader{client: &Client{book: addressBook{configured: []string{"node"}}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
 		reader.consume = func(*meridianv1.FeedBatch) error {
 			time.Sleep(100 * time.Millisecond)
 			lastBatchTime = time.Now()
@@ -99,7 +99,7 @@ func TestFeedTimeoutAfterEmptyBatchesKeepsTheFailureCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const failureCount = 2
 		request := &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: time.Now().Add(time.Hour).UnixNano()}}
-		reader := feedReader{client: &Client{addresses: []string{"node"}}, request: request, failureCount: failureCount}
+		reader := feedReader{client: &Client{book: addressBook{configured: []string{"node"}}}, request: request, failureCount: failureCount}
 		after := request.After
 		reader.consume = func(*meridianv1.FeedBatch) error {
 			request.After = after

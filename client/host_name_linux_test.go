@@ -35,7 +35,7 @@ func TestHostNameWithUnreachableFirstAddressConnectsToSecond(t *testing.T) {
 				}
 			}()
 			address := fmt.Sprintf("ledger.test.:%d", port)
-			ledger := &Client{lifetime: ctx, addresses: []string{address}, tlsConfig: &tls.Config{ServerName: "ledger.test", MinVersion: tls.VersionTLS13}}
+			ledger := &Client{lifetime: ctx, book: addressBook{configured: []string{address}}, tlsConfig: &tls.Config{ServerName: "ledger.test", MinVersion: tls.VersionTLS13}}
 			ledger.options = Options{Credentials: &Credentials{}, Protocol: protocol}
 			reader := feedReader{client: ledger, request: &meridianv1.FeedRequest{}}
 			for deadline := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(deadline); {
@@ -78,7 +78,7 @@ func checkRefusedDialsReachBothAddresses(t *testing.T, protocol Protocol) {
 	}
 	const dialCount = 40
 	address := fmt.Sprintf("ledger.test.:%d", port)
-	ledger := &Client{lifetime: t.Context(), addresses: []string{address}, tlsConfig: &tls.Config{ServerName: "ledger.test", MinVersion: tls.VersionTLS13}}
+	ledger := &Client{lifetime: t.Context(), book: addressBook{configured: []string{address}}, tlsConfig: &tls.Config{ServerName: "ledger.test", MinVersion: tls.VersionTLS13}}
 	ledger.options = Options{Credentials: &Credentials{}, Protocol: protocol}
 	reader := feedReader{client: ledger, request: &meridianv1.FeedRequest{}}
 	connection, err := DialGRPC(address, ledger.tlsConfig, "")

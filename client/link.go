@@ -52,6 +52,12 @@ type link struct {
 	sendQueue []uint64
 	// hasSentGetRoutes is set once a direct link has asked for is_busy in that way.
 	hasSentGetRoutes bool
+	// isFollowing is set once the link has sent FollowCluster, and advice is the latest response to that.
+	isFollowing bool
+	advice      *meridianv1.NodeAdvice
+	// isStopping is set by ResponseBatch.is_stopping. departureCount counts the attempts to follow NodeAdvice.should_leave.
+	isStopping     bool
+	departureCount int
 }
 
 // dialLink connects to address and waits until the node has accepted the token. ctx limits only that.
@@ -235,19 +241,19 @@ func (c *Client) buildBatch(target *link, batch []byte, directLinks []*link) ([]
 	defer c.mutex.Unlock()
 	if target.leader != nil {
 		if !target.hasSentGetRoutes && len(target.sendQueue) > 0 {
-			batch, target.hasSentGetRoutes = c.router.appendGetRoutes(batch), true
+			batch, target.hasSentGetRoutes = c.router.appendGetRoutes(c.appendFollowRequest(batch, target)), true
 		}
 		return c.appendCalls(batch, target, &target.sendQueue, now), nil
 	}
 	if c.link != target {
 		return batch, nil
 	}
+	batch = c.appendFollowRequest(batch, target)
 	c.addRetriesToBatch(now)
 	if c.router.isRefreshDue(now) && len(c.sendQueue) > 0 {
 		batch = c.router.appendRefresh(batch, now)
 	}
 	directLinks = c.routeCalls(now, directLinks)
-	c.checkPreferredAddress(now)
 	return c.appendCalls(batch, target, &c.sendQueue, now), directLinks
 }
 

@@ -22,12 +22,12 @@ const (
 // Options configures a Client. Only Credentials is required.
 type Options struct {
 	Credentials *Credentials
-	// PreferredAddress is the node that the client uses while it is healthy. The default is a random
-	// element of Credentials.Addresses.
+	// PreferredAddress is the node that the client uses while it is healthy. By default the client uses the
+	// node that the cluster advises, which spreads the clients over all nodes.
 	PreferredAddress string
 	Protocol         Protocol
-	// DisableRouting keeps calls other than renewals to one connection. By default the client also connects to the nodes that lead shards, at the
-	// addresses that they advertise, and sends calls straight to them. Set it if those are unreachable, as behind a load balancer.
+	// DisableRouting keeps the client to the configured addresses, and calls other than renewals to one connection. By default the client also uses the
+	// addresses that the nodes advertise: it follows the cluster's advice, and sends calls straight to the leaders. Set it if those are unreachable, as behind a load balancer.
 	DisableRouting bool
 	// ManualFlush makes Submit only queue requests, so that a Flush at the end of each game tick sends
 	// them in one write. Blocking calls, retries and renewals still flush.

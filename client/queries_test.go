@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -47,23 +46,18 @@ func TestFeedResumesWithoutGapOrRepeat(t *testing.T) {
 
 func TestFeedOutlastsTheNodesOfItsCredentials(t *testing.T) {
 	cluster := gatewaytest.NewCluster(t)
-	var successorAddress atomic.Value
-	successorAddress.Store("")
-	routeRequests := make(chan struct{}, 100)
-	first := cluster.StartNode(gateway.Options{Queries: idleFeed{}, GetRoutes: func(uint64) []byte {
-		routeRequests <- struct{}{}
-		encoded, _ := (&meridianv1.Response{Routes: &meridianv1.Routes{Addresses: []string{successorAddress.Load().(string)}}}).MarshalVT()
-		return encoded
-	}})
+	adviceRequests := make(chan struct{}, 100)
+	adviser := &feedAdviser{onCall: func() { adviceRequests <- struct{}{} }}
+	first := cluster.StartNode(gateway.Options{Queries: idleFeed{}, Adviser: adviser})
 	var retryCount int
 	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
-	successorAddress.Store(cluster.StartNode(gateway.Options{Queries: failingFeed{}}).Address)
+	adviser.address.Store(cluster.StartNode(gateway.Options{Queries: failingFeed{}}).Address)
 	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
 	defer cancel()
 	go func() {
 		for range 2 { // The second request follows the response to the first.
 			select {
-			case <-routeRequests:
+			case <-adviceRequests:
 			case <-ctx.Done():
 			}
 		}

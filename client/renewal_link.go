@@ -22,7 +22,7 @@ type renewalLinkState struct {
 // shouldKeepHomeLink reports whether a failed renewal moves only the renewals. A saturated link always has a transfer
 // in progress, so only one transfer may delay the change to another node.
 func (c *Client) shouldKeepHomeLink() bool {
-	return (!c.hasTransferEnded || len(c.addresses) == 1) && c.hasLargeTransfer()
+	return (!c.hasTransferEnded || !c.book.hasSeveral()) && c.hasLargeTransfer()
 }
 
 // hasLargeTransfer reports whether the home link has received part of a frame, or owes the first answer to a large request.

@@ -163,8 +163,7 @@ func (h *host) connect(ctx context.Context) (err error) {
 		credentials = h.spec.InstanceCredentials
 	}
 	if h.client, err = client.Dial(ctx, client.Options{
-		Credentials: credentials, PreferredAddress: credentials.Addresses[h.locationIndex%len(credentials.Addresses)],
-		Protocol: h.spec.Protocol, ManualFlush: true, EventLoop: h.eventLoop, Recorder: h.recorder,
+		Credentials: credentials, Protocol: h.spec.Protocol, ManualFlush: true, EventLoop: h.eventLoop, Recorder: h.recorder,
 		RequestTimeout: max(setupTimeout, h.world.Retry.Timeout), MaxPendingCount: 2 * maxPendingCount,
 		Retry: client.RetryPolicy{MinBackoff: h.world.Retry.MinBackoff, MaxBackoff: h.world.Retry.MaxBackoff},
 	}); err != nil || !isInstance {

@@ -1,5 +1,17 @@
 package gateway
 
+import (
+	"context"
+
+	"github.com/dovetailforge/meridian/internal/server/steering"
+)
+
+// Adviser has the methods of steering.Adviser.
+type Adviser interface {
+	GetResponse(clientKey uint64) []byte
+	AddFollower(ctx context.Context, stream steering.Stream, tag, clientKey uint64)
+}
+
 // followCluster answers a FollowCluster, and on a stream repeats the answer whenever it changes.
 func (e *exchange) followCluster(tag, clientKey uint64) {
 	if adviser := e.gateway.options.Adviser; e.cancel == nil {

@@ -25,7 +25,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/quota"
-	"github.com/dovetailforge/meridian/internal/server/steering"
 )
 
 // The ALPN names beside those of the framed protocol.
@@ -54,7 +53,7 @@ type Options struct {
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
 	GetRoutes func(knownDigest uint64) []byte
 	// Adviser, if set, answers FollowCluster.
-	Adviser  *steering.Adviser
+	Adviser  Adviser
 	Verifier *auth.Verifier
 	TLS      *tls.Config
 	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/steering"
 )
@@ -18,19 +19,20 @@ type gatewayCache struct {
 
 type gatewayList struct {
 	topologyVersion uint64
+	slowNodes       []platform.NodeID
 	gateways        []steering.Gateway
 }
 
 func (c *gatewayCache) listGateways() []steering.Gateway {
-	state, list := c.core.Agent().State(), c.latest.Load()
-	if list == nil || list.topologyVersion != state.Version {
-		list = &gatewayList{topologyVersion: state.Version, gateways: describeGateways(state)}
+	state, slowNodes, list := c.core.Agent().State(), c.core.Health().ListSlowNodes(), c.latest.Load()
+	if list == nil || list.topologyVersion != state.Version || !slices.Equal(list.slowNodes, slowNodes) {
+		list = &gatewayList{topologyVersion: state.Version, slowNodes: slowNodes, gateways: describeGateways(state, slowNodes)}
 		c.latest.Store(list)
 	}
 	return list.gateways
 }
 
-func describeGateways(state topology.State) (gateways []steering.Gateway) {
+func describeGateways(state topology.State, slowNodes []platform.NodeID) (gateways []steering.Gateway) {
 	leaderSites := state.Policy.GetLeaderSites()
 	for _, record := range state.Nodes {
 		location := record.GetLocation()
@@ -43,7 +45,7 @@ func describeGateways(state topology.State) (gateways []steering.Gateway) {
 		}
 		gateways = append(gateways, steering.Gateway{
 			Address: location.ClientAddress, FailureDomain: cmp.Or(location.Site, location.Rack), Distance: distance,
-			IsAvoided: record.State != meridianv1.NodeState_NODE_STATE_ACTIVE || record.SilenceMs > 0,
+			IsAvoided: record.State != meridianv1.NodeState_NODE_STATE_ACTIVE || record.SilenceMs > 0 || slices.Contains(slowNodes, platform.NodeID(record.Id)),
 		})
 	}
 	return gateways

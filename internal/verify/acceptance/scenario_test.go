@@ -77,6 +77,8 @@ func (s *scenario) dialLedger(role string, options client.Options) *client.Clien
 	s.requireNoError(err)
 	if credentials.Addresses = nil; options.PreferredAddress == "" {
 		credentials.Addresses = s.cluster.Addresses()
+	} else {
+		options.DisableRouting = true
 	}
 	options.Credentials, options.RequestTimeout = credentials, waitTimeout
 	ledger, err := client.Dial(s.Context(), options)

@@ -17,6 +17,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/steering"
 )
 
 // Timeout limits every wait of a test. It is far above any expected delay.
@@ -74,6 +75,11 @@ func NewCluster(t testing.TB) *Cluster {
 
 // StartNode completes options, passes the gateway to each configure function, and serves until the test ends.
 func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.Gateway)) *Node {
+	return c.StartAdvisingNode(options, nil, configure...)
+}
+
+// StartAdvisingNode is StartNode for a node that answers FollowCluster from listGateways, unless that is nil.
+func (c *Cluster) StartAdvisingNode(options gateway.Options, listGateways func() []steering.Gateway, configure ...func(*gateway.Gateway)) *Node {
 	identity, err := c.Authority.IssueNodeIdentity(platform.NodeID(len(c.Nodes) + 1))
 	if err != nil {
 		c.t.Fatal(err)
@@ -83,6 +89,9 @@ func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.
 		c.t.Fatal(err)
 	}
 	node := &Node{Address: listener.Addr().String(), Calls: make(chan Call, 4096), cluster: c, t: c.t}
+	if listGateways != nil {
+		options.Adviser = steering.NewAdviser(node.Address, listGateways)
+	}
 	if options.Cluster == nil {
 		options.Cluster = node
 	}
