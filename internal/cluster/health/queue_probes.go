@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,5 +37,9 @@ func (q *queueProbes) measureMedianWait(queues []platform.Queue) time.Duration {
 		q.probes[queue] = probe
 		queue.Post(func() { probe.wait.Store(int64(q.runtime.MonotonicTime() - probe.postTime)) })
 	}
-	return computeLowerMedian(waits)
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
 }

@@ -40,22 +40,16 @@ func (h *delayHistory) add(delays Delays) {
 	h.windows[h.nextIndex], h.nextIndex = delays, (h.nextIndex+1)%historyWindowCount
 }
 
-func (h *delayHistory) computeMedians() (medians Delays) {
-	for signal := range medians {
+// computeTypical returns the second highest value of each signal. It ignores one pause, and unlike the median it seldom makes
+// a busy node look idle.
+func (h *delayHistory) computeTypical() (typical Delays) {
+	for signal := range typical {
 		var values [historyWindowCount]time.Duration
 		for index := range values {
 			values[index] = h.windows[index][signal]
 		}
-		medians[signal] = computeLowerMedian(values[:])
+		slices.Sort(values[:])
+		typical[signal] = values[historyWindowCount-2]
 	}
-	return medians
-}
-
-// computeLowerMedian sorts values. It returns 0 if there are none.
-func computeLowerMedian(values []time.Duration) time.Duration {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	return typical
 }

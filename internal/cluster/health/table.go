@@ -133,11 +133,11 @@ func (t *Table) GetVerdict() Verdict {
 	return t.judge.verdict
 }
 
-// GetDelays returns the medians of this node's latest windows.
+// GetDelays returns the Delays that this node reports.
 func (t *Table) GetDelays() Delays {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.history.computeMedians()
+	return t.history.computeTypical()
 }
 
 func (t *Table) getTime() time.Duration { return t.options.Runtime.MonotonicTime() + t.startTime }
@@ -216,7 +216,7 @@ func (t *Table) judgeWindow(duration, now time.Duration, delays Delays, isExempt
 func (t *Table) sendReports() {
 	t.mutex.Lock()
 	peers, frames := t.peers, make([][]byte, len(t.peers))
-	sent := report{state: t.judge.verdict.State, delays: t.history.computeMedians(), stamp: t.getTime()}
+	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime()}
 	for index, p := range peers {
 		sent.echo, sent.echoAge = p.report.stamp, sent.stamp-p.receiveTime
 		frames[index] = sent.append(nil)

@@ -8,7 +8,7 @@ const (
 	windowDuration = 100 * time.Millisecond
 	// meanProbeInterval is the mean period of the timer. The period is random, so that a periodic pause cannot hide between two probes.
 	meanProbeInterval = windowDuration / 5
-	// historyWindowCount is the number of windows whose median a node reports.
+	// historyWindowCount is the number of windows from which a node computes the Delays that it reports.
 	historyWindowCount = 5
 	// reportTimeout is the age at which a peer's report no longer counts.
 	reportTimeout = 5 * windowDuration

@@ -46,6 +46,6 @@ func (c *metricsCollector) collectHealth(metrics chan<- prometheus.Metric) {
 	writer.addFlag("slow", "1 while leaders and clients avoid this node, because it is or was much slower than its peers.", c.core.health.IsSlow(c.nodeID))
 	for signal, delay := range c.core.health.GetDelays() {
 		writer.labels = prometheus.Labels{"signal": strings.ReplaceAll(health.Signal(signal).String(), " ", "_")}
-		writer.addGauge("health_delay_seconds", "The median over half a second of a delay by which nodes are compared.", delay.Seconds())
+		writer.addGauge("health_delay_seconds", "A delay by which nodes are compared: its second highest value in the last five windows of 100 ms.", delay.Seconds())
 	}
 }
