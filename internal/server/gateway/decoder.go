@@ -1,237 +1,278 @@
 package gateway
 
 import (
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"unsafe"
+
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/api/wire"
 )
 
-// maxArenaLength limits the messages of one type in a request that requestDecoder handles.
-const maxArenaLength = 256
+const (
+	// A request within these bounds stays below maxUnchargedDecodedBytes.
+	maxReusedRequestBytes = 16 << 10
+	maxReusedMessageCount = 512
+)
 
-// requestDecoder decodes the common actions and reads into memory that it reuses.
+// requestDecoder decodes actions and reads in one pass, into memory that it reuses. Its tables come from the generated types.
 //
-// The generated decoder allocates every nested message and every oneof wrapper, about 15 objects for an
-// action. This one walks only the messages that contain others, and leaves each innermost message to
-// its generated decoder. It gives up on anything unusual (a rare body, an unknown or repeated field, a
-// malformed encoding), so the generated decoder remains the definition of what a request means.
+// The generated decoder allocates every nested message and every oneof wrapper, about 15 objects for an action, and needs
+// a pass of messageLayout before it. This one gives up on anything unusual (a large request, an unknown field, a repeated
+// singular message, a malformed encoding), so those two remain the definition of what a request means.
 type requestDecoder struct {
-	request     meridianv1.Request
-	actionBody  meridianv1.Request_Action
-	readBody    meridianv1.Request_Read
-	action      meridianv1.Action
-	read        meridianv1.Read
-	transaction meridianv1.Transaction
-	session     meridianv1.Session
-	book        meridianv1.BookQuery
-
-	transactionBody meridianv1.Action_Transaction
-	checkout        bodyStorage[meridianv1.Action_Checkout, meridianv1.Checkout]
-	itemReturn      bodyStorage[meridianv1.Action_Return, meridianv1.Return]
-	placeOrder      bodyStorage[meridianv1.Action_PlaceOrder, meridianv1.PlaceOrder]
-	cancelOrders    bodyStorage[meridianv1.Action_CancelOrders, meridianv1.CancelOrders]
-
-	leases        arena[meridianv1.Lease]
-	queries       arena[meridianv1.AccountQuery]
-	operations    arena[meridianv1.Operation]
-	preconditions arena[meridianv1.Precondition]
-	mintItems     arena[bodyStorage[meridianv1.Operation_MintItem, meridianv1.MintItem]]
-	burnItems     arena[bodyStorage[meridianv1.Operation_BurnItem, meridianv1.BurnItem]]
-	moveItems     arena[bodyStorage[meridianv1.Operation_MoveItem, meridianv1.MoveItem]]
-	moneyMints    arena[bodyStorage[meridianv1.Operation_MintMoney, meridianv1.MintMoney]]
-	moneyBurns    arena[bodyStorage[meridianv1.Operation_BurnMoney, meridianv1.BurnMoney]]
-	payments      arena[bodyStorage[meridianv1.Operation_Pay, meridianv1.Pay]]
-
-	// kinds holds recent values of Transaction.kind, so that each is allocated once.
-	kinds    [16]string
-	isFailed bool
-	// skipsTransaction leaves the Transaction of an action empty and unchecked, unless the generated decoder is needed.
+	request meridianv1.Request
+	fields  []fieldDecoder
+	// encoded is a copy of the request. Reused messages keep their last strings, which would otherwise keep old batches alive.
+	encoded []byte
+	// generation counts the requests, and messageCount the messages of the present one.
+	generation   uint64
+	messageCount int
+	// skipsTransaction leaves the Transaction of an action empty and unchecked.
 	skipsTransaction bool
 }
 
-// bodyStorage holds a oneof wrapper and its message.
-type bodyStorage[Wrapper, Message any] struct {
-	wrapper Wrapper
-	message Message
-}
+// fieldKind is the Go type of a field.
+type fieldKind uint8
 
-// arena hands out zeroed values, and takes all of them back when its length is set to 0.
-type arena[T any] struct {
-	values []*T
-	length int
-}
-
-func (a *arena[T]) allocateValue() *T {
-	if a.length == len(a.values) {
-		a.values = append(a.values, new(T))
-	}
-	value := a.values[a.length]
-	var zero T
-	*value = zero
-	a.length++
-	return value
-}
-
-func (a *arena[T]) getValues() []*T { return a.values[:a.length:a.length] }
-
-// decodeRequest returns the request in encoded. An Action or a Read aliases encoded and is valid until
-// the next call. Any other request belongs to the caller.
-func (d *requestDecoder) decodeRequest(encoded []byte) (*meridianv1.Request, error) {
-	d.request, d.isFailed = meridianv1.Request{}, false
-	for fields := (wire.Scanner{Remaining: encoded}); d.scanField(&fields); {
-		switch key := getFieldKey(&fields); {
-		case key == 1<<3|varintField:
-			d.request.Tag = fields.Value
-		case key == 2<<3|varintField:
-			d.request.TimeoutMs = uint32(fields.Value)
-		case key == 3<<3|bytesField && d.request.Body == nil:
-			d.request.Body, d.actionBody.Action = &d.actionBody, &d.action
-			d.decodeAction(fields.Bytes)
-		case key == 4<<3|bytesField && d.request.Body == nil:
-			d.request.Body, d.readBody.Read = &d.readBody, &d.read
-			d.decodeRead(fields.Bytes)
-		default:
-			d.isFailed = true
-		}
-	}
-	if !d.isFailed {
-		return &d.request, nil
-	}
-	request := &meridianv1.Request{}
-	return request, request.UnmarshalVT(encoded)
-}
-
-// A field's key is its number, shifted left by 3 bits, and its wire type.
 const (
-	varintField = uint64(protowire.VarintType)
-	bytesField  = uint64(protowire.BytesType)
+	kindUnsupported fieldKind = iota
+	kindBool
+	kindNumber32
+	kindNumber64
+	kindOptionalNumber64
+	// The following kinds have protowire.BytesType.
+	kindBytes
+	kindString
+	kindNumberList
+	kindMessage
+	kindMessageList
+	kindOneof
 )
 
-func getFieldKey(fields *wire.Scanner) uint64 { return protowire.EncodeTag(fields.Number, fields.Type) }
-
-func (d *requestDecoder) scanField(fields *wire.Scanner) bool {
-	hasField := !d.isFailed && fields.Scan()
-	d.isFailed = d.isFailed || fields.Malformed
-	return hasField
+// fieldDecoder decodes one field, and owns the memory that its values refer to.
+type fieldDecoder struct {
+	kind          fieldKind
+	isTransaction bool
+	// offset is that of the field, or of its oneof, in the Go struct.
+	offset uintptr
+	// The present request uses numbers, pointers and the first usedCount of messages, if generation is that of the decoder.
+	generation uint64
+	usedCount  int
+	messages   []reusedMessage
+	// fields is that of the field's message type, by number. It is built on first use.
+	fields     []fieldDecoder
+	numbers    []uint64
+	pointers   []unsafe.Pointer
+	owner      protoreflect.MessageType
+	descriptor protoreflect.FieldDescriptor
 }
 
-func (d *requestDecoder) checkError(err error) { d.isFailed = d.isFailed || err != nil }
+// interfaceWords is the layout of a Go interface value.
+type interfaceWords [2]unsafe.Pointer
 
-func (d *requestDecoder) decodeRead(encoded []byte) {
-	d.read, d.queries.length = meridianv1.Read{}, 0
-	for fields := (wire.Scanner{Remaining: encoded}); d.scanField(&fields); {
-		switch key := getFieldKey(&fields); {
-		case key == 1<<3|bytesField && d.queries.length < maxArenaLength:
-			d.checkError(d.queries.allocateValue().UnmarshalVT(fields.Bytes))
-		case key == 2<<3|bytesField && d.read.Book == nil:
-			d.book, d.read.Book = meridianv1.BookQuery{}, &d.book
-			d.checkError(d.book.UnmarshalVT(fields.Bytes))
+type reusedMessage struct {
+	value reflect.Value
+	// oneof holds a wrapper that points to value, for kindOneof.
+	oneof interfaceWords
+}
+
+func buildFieldDecoders(owner protoreflect.MessageType) (fields []fieldDecoder) {
+	offsets, structType := map[string]uintptr{}, reflect.TypeOf(owner.Zero().Interface()).Elem()
+	for field := range structType.Fields() {
+		if parts := strings.Split(field.Tag.Get("protobuf"), ","); len(parts) > 1 {
+			offsets[parts[1]] = field.Offset
+		} else {
+			offsets[field.Tag.Get("protobuf_oneof")] = field.Offset
+		}
+	}
+	for index := range owner.Descriptor().Fields().Len() {
+		descriptor := owner.Descriptor().Fields().Get(index)
+		field := fieldDecoder{kind: selectFieldKind(descriptor), owner: owner, descriptor: descriptor, offset: offsets[strconv.Itoa(int(descriptor.Number()))]}
+		if field.kind == kindOneof {
+			field.offset = offsets[string(descriptor.ContainingOneof().Name())]
+		}
+		field.isTransaction = descriptor.FullName() == "meridian.v1.Action.transaction"
+		fields = append(fields, make([]fieldDecoder, max(0, int(descriptor.Number())+1-len(fields)))...)
+		fields[descriptor.Number()] = field
+	}
+	return fields
+}
+
+func selectFieldKind(field protoreflect.FieldDescriptor) fieldKind {
+	kind, isInOneof := field.Kind(), field.ContainingOneof() != nil && !field.ContainingOneof().IsSynthetic()
+	is64Bit := kind == protoreflect.Uint64Kind || kind == protoreflect.Int64Kind
+	switch {
+	case field.IsMap():
+	case kind == protoreflect.MessageKind && isInOneof:
+		return kindOneof
+	case kind == protoreflect.MessageKind && field.IsList():
+		return kindMessageList
+	case kind == protoreflect.MessageKind:
+		return kindMessage
+	case is64Bit && field.IsList():
+		return kindNumberList
+	case is64Bit && field.HasOptionalKeyword():
+		return kindOptionalNumber64
+	case field.IsList() || field.HasPresence():
+	case is64Bit:
+		return kindNumber64
+	case kind == protoreflect.Uint32Kind || kind == protoreflect.Int32Kind || kind == protoreflect.EnumKind:
+		return kindNumber32
+	case kind == protoreflect.BoolKind:
+		return kindBool
+	case kind == protoreflect.BytesKind:
+		return kindBytes
+	case kind == protoreflect.StringKind:
+		return kindString
+	}
+	return kindUnsupported
+}
+
+// tryDecode returns the request in encoded, or nil if that is unusual or is neither an action nor a read. The result,
+// with its strings, is valid until the next call.
+func (d *requestDecoder) tryDecode(encoded []byte) *meridianv1.Request {
+	if d.fields == nil {
+		d.fields = buildFieldDecoders(d.request.ProtoReflect().Type())
+		for number := range d.fields {
+			if field := &d.fields[number]; field.kind == kindOneof && field.descriptor.Name() != "action" && field.descriptor.Name() != "read" {
+				field.kind = kindUnsupported // The other bodies outlive the call.
+			}
+		}
+	}
+	if len(encoded) > maxReusedRequestBytes {
+		return nil
+	}
+	d.request, d.generation, d.messageCount, d.encoded = meridianv1.Request{}, d.generation+1, 0, append(d.encoded[:0], encoded...)
+	if !d.decodeMessage(d.fields, unsafe.Pointer(&d.request), d.encoded) {
+		return nil
+	}
+	return &d.request
+}
+
+// decodeMessage fills the zeroed struct at message, and reports whether it could.
+func (d *requestDecoder) decodeMessage(fields []fieldDecoder, message unsafe.Pointer, encoded []byte) bool {
+	for len(encoded) > 0 {
+		key, keyLength := uint64(encoded[0]), 1
+		if key >= 0x80 {
+			key, keyLength = protowire.ConsumeVarint(encoded)
+		}
+		if keyLength < 0 || keyLength >= len(encoded) || key>>3 >= uint64(len(fields)) {
+			return false
+		}
+		value, valueLength := uint64(encoded[keyLength]), 1
+		if value >= 0x80 {
+			if value, valueLength = protowire.ConsumeVarint(encoded[keyLength:]); valueLength < 0 {
+				return false
+			}
+		}
+		encoded = encoded[keyLength+valueLength:]
+		field, wireType := &fields[key>>3], protowire.Type(key&7)
+		switch target := unsafe.Add(message, field.offset); {
+		case wireType == protowire.BytesType && field.kind >= kindBytes:
+			if value > uint64(len(encoded)) || !d.decodeContent(field, target, encoded[:value:value]) {
+				return false
+			}
+			encoded = encoded[value:]
+		case wireType != protowire.VarintType:
+			return false
+		case field.kind == kindNumber64:
+			*(*uint64)(target) = value
+		case field.kind == kindNumber32:
+			*(*uint32)(target) = uint32(value)
+		case field.kind == kindBool:
+			*(*bool)(target) = value != 0
+		case field.kind == kindOptionalNumber64:
+			field.beginRequest(d.generation)
+			field.numbers = append(field.numbers, value)
+			*(**uint64)(target) = &field.numbers[len(field.numbers)-1]
 		default:
-			d.isFailed = true
+			return false
 		}
 	}
-	d.read.Accounts = d.queries.getValues()
+	return true
 }
 
-func (d *requestDecoder) decodeAction(encoded []byte) {
-	d.action, d.leases.length = meridianv1.Action{}, 0
-	for fields := (wire.Scanner{Remaining: encoded}); d.scanField(&fields); {
-		switch key := getFieldKey(&fields); {
-		case key == 1<<3|varintField:
-			d.action.Actor = fields.Value
-		case key == 2<<3|bytesField:
-			d.action.RequestId = fields.Bytes
-		case key == 3<<3|bytesField && d.action.Session == nil:
-			d.session, d.action.Session = meridianv1.Session{}, &d.session
-			d.checkError(d.session.UnmarshalVT(fields.Bytes))
-		case key == 4<<3|bytesField && d.leases.length < maxArenaLength:
-			d.checkError(d.leases.allocateValue().UnmarshalVT(fields.Bytes))
-		case key == 5<<3|bytesField && d.action.Body == nil:
-			d.action.Body, d.transactionBody.Transaction = &d.transactionBody, &d.transaction
-			d.decodeTransaction(fields.Bytes)
-		case key == 6<<3|bytesField && d.action.Body == nil:
-			body := &d.checkout
-			d.action.Body, body.wrapper.Checkout, body.message = &body.wrapper, &body.message, meridianv1.Checkout{}
-			d.checkError(body.message.UnmarshalVT(fields.Bytes))
-		case key == 8<<3|bytesField && d.action.Body == nil:
-			body := &d.itemReturn
-			d.action.Body, body.wrapper.Return, body.message = &body.wrapper, &body.message, meridianv1.Return{}
-			d.checkError(body.message.UnmarshalVT(fields.Bytes))
-		case key == 9<<3|bytesField && d.action.Body == nil:
-			body := &d.placeOrder
-			d.action.Body, body.wrapper.PlaceOrder, body.message = &body.wrapper, &body.message, meridianv1.PlaceOrder{}
-			d.checkError(body.message.UnmarshalVT(fields.Bytes))
-		case key == 10<<3|bytesField && d.action.Body == nil:
-			body := &d.cancelOrders
-			d.action.Body, body.wrapper.CancelOrders, body.message = &body.wrapper, &body.message, meridianv1.CancelOrders{}
-			d.checkError(body.message.UnmarshalVT(fields.Bytes))
-		default:
-			d.isFailed = true
+// decodeContent stores the content of a length-delimited field at target, and reports whether it could.
+func (d *requestDecoder) decodeContent(field *fieldDecoder, target unsafe.Pointer, content []byte) bool {
+	switch field.beginRequest(d.generation); field.kind {
+	case kindBytes:
+		*(*[]byte)(target) = content
+		return true
+	case kindString:
+		*(*string)(target) = unsafe.String(unsafe.SliceData(content), len(content))
+		return true
+	case kindNumberList:
+		for len(content) > 0 {
+			value, length := protowire.ConsumeVarint(content)
+			if length < 0 {
+				return false
+			}
+			appendElement(&field.numbers, (*[]uint64)(target), value)
+			content = content[length:]
 		}
+		return true
 	}
-	d.action.Leases = d.leases.getValues()
+	if d.messageCount++; d.messageCount > maxReusedMessageCount || field.kind != kindMessageList && *(*unsafe.Pointer)(target) != nil {
+		return false
+	}
+	nested := field.takeMessage()
+	pointer := unsafe.Pointer(nested.value.UnsafeAddr())
+	switch field.kind {
+	case kindOneof:
+		*(*interfaceWords)(target) = nested.oneof
+	case kindMessageList:
+		appendElement(&field.pointers, (*[]unsafe.Pointer)(target), pointer)
+	default:
+		*(*unsafe.Pointer)(target) = pointer
+	}
+	return field.isTransaction && d.skipsTransaction || d.decodeMessage(field.fields, pointer, content)
 }
 
-func (d *requestDecoder) decodeTransaction(encoded []byte) {
-	if d.transaction = (meridianv1.Transaction{}); d.skipsTransaction {
-		return
-	}
-	d.operations.length, d.preconditions.length = 0, 0
-	d.mintItems.length, d.burnItems.length, d.moveItems.length = 0, 0, 0
-	d.moneyMints.length, d.moneyBurns.length, d.payments.length = 0, 0, 0
-	for fields, rest := (wire.Scanner{Remaining: encoded}), encoded; d.scanField(&fields); rest = fields.Remaining {
-		switch key := getFieldKey(&fields); {
-		case key == 1<<3|bytesField:
-			d.transaction.Kind = d.internKind(fields.Bytes)
-		case key == 4<<3|bytesField && d.operations.length < maxArenaLength:
-			d.decodeOperation(fields.Bytes, d.operations.allocateValue())
-		case key == 5<<3|bytesField && d.preconditions.length < maxArenaLength:
-			d.checkError(d.preconditions.allocateValue().UnmarshalVT(fields.Bytes))
-		case fields.Number == 4 || fields.Number == 5:
-			d.isFailed = true
-		default:
-			d.checkError(d.transaction.UnmarshalVT(rest[:len(rest)-len(fields.Remaining)]))
-		}
-	}
-	d.transaction.Operations, d.transaction.Preconditions = d.operations.getValues(), d.preconditions.getValues()
+// appendElement extends list, which is empty or is the end of storage. The lists of one fieldDecoder never interleave, because
+// each position in the tree of types has its own.
+func appendElement[T any](storage, list *[]T, element T) {
+	*storage = append(*storage, element)
+	*list = slices.Clip((*storage)[len(*storage)-len(*list)-1:])
 }
 
-func (d *requestDecoder) internKind(kind []byte) string {
-	for _, known := range d.kinds {
-		if known == string(kind) {
-			return known
-		}
+// beginRequest takes back the memory that an earlier request used.
+func (f *fieldDecoder) beginRequest(generation uint64) {
+	if f.generation != generation {
+		f.generation, f.usedCount, f.numbers, f.pointers = generation, 0, f.numbers[:0], f.pointers[:0]
 	}
-	copy(d.kinds[1:], d.kinds[:])
-	d.kinds[0] = string(kind)
-	return d.kinds[0]
 }
 
-// decodeOperation presets the likely body. The generated decoder fills a body of the right type in place.
-func (d *requestDecoder) decodeOperation(encoded []byte, operation *meridianv1.Operation) {
-	if len(encoded) == 0 {
-		return
+// takeMessage returns a zeroed message.
+func (f *fieldDecoder) takeMessage() *reusedMessage {
+	if f.usedCount == len(f.messages) {
+		f.addMessage()
 	}
-	switch uint64(encoded[0]) {
-	case 1<<3 | bytesField:
-		body := d.mintItems.allocateValue()
-		operation.Body, body.wrapper.MintItem = &body.wrapper, &body.message
-	case 2<<3 | bytesField:
-		body := d.burnItems.allocateValue()
-		operation.Body, body.wrapper.BurnItem = &body.wrapper, &body.message
-	case 3<<3 | bytesField:
-		body := d.moveItems.allocateValue()
-		operation.Body, body.wrapper.MoveItem = &body.wrapper, &body.message
-	case 7<<3 | bytesField:
-		body := d.moneyMints.allocateValue()
-		operation.Body, body.wrapper.MintMoney = &body.wrapper, &body.message
-	case 8<<3 | bytesField:
-		body := d.moneyBurns.allocateValue()
-		operation.Body, body.wrapper.BurnMoney = &body.wrapper, &body.message
-	case 9<<3 | bytesField:
-		body := d.payments.allocateValue()
-		operation.Body, body.wrapper.Pay = &body.wrapper, &body.message
+	taken := &f.messages[f.usedCount]
+	f.usedCount++
+	taken.value.SetZero()
+	return taken
+}
+
+func (f *fieldDecoder) addMessage() {
+	var added reusedMessage
+	var message protoreflect.Message
+	switch owner := f.owner.New(); f.kind {
+	case kindMessageList:
+		message = owner.NewField(f.descriptor).List().NewElement().Message()
+	case kindOneof:
+		message = owner.Mutable(f.descriptor).Message()
+		added.oneof = *(*interfaceWords)(unsafe.Add(reflect.ValueOf(owner.Interface()).UnsafePointer(), f.offset))
+	default:
+		message = owner.NewField(f.descriptor).Message()
 	}
-	d.checkError(operation.UnmarshalVT(encoded))
+	if f.fields == nil {
+		f.fields = buildFieldDecoders(message.Type())
+	}
+	added.value = reflect.ValueOf(message.Interface()).Elem()
+	f.messages = append(f.messages, added)
 }

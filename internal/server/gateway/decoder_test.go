@@ -1,7 +1,12 @@
 package gateway
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -47,31 +52,97 @@ func FuzzRequestDecoder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var decoder requestDecoder
 		for _, encoded := range [][]byte{first, second, first} {
-			expected := &meridianv1.Request{}
-			expectedErr := expected.UnmarshalVT(encoded)
-			actual, err := decoder.decodeRequest(encoded)
-			if (err == nil) != (expectedErr == nil) || err == nil && !actual.EqualVT(expected) {
-				t.Fatalf("decoded %x as %v, %v, expected %v, %v", encoded, actual, err, expected, expectedErr)
+			if actual := decoder.tryDecode(encoded); actual != nil {
+				assertDecoded(t, encoded, actual)
 			}
 		}
 	})
 }
 
+// assertDecoded fails unless the inspection and the generated decoder accept encoded without a charge, and it equals actual.
+func assertDecoded(t *testing.T, encoded []byte, actual *meridianv1.Request) {
+	t.Helper()
+	expected := &meridianv1.Request{}
+	decodedBytes, failure := requestLayout.inspectMessage(encoded)
+	if err := expected.UnmarshalVT(encoded); err != nil || failure != nil || decodedBytes > maxUnchargedDecodedBytes || !actual.EqualVT(expected) {
+		t.Fatalf("decoded %x as %v, expected %v with error %v, failure %v and %d decoded bytes", encoded, actual, expected, err, failure, decodedBytes)
+	}
+}
+
+// fillMessage sets a random half of the fields of message, at every depth.
+func fillMessage(random *rand.Rand, message protoreflect.Message) {
+	for index := range message.Descriptor().Fields().Len() {
+		switch field := message.Descriptor().Fields().Get(index); {
+		case random.IntN(2) == 0 || selectFieldKind(field) == kindUnsupported:
+		case field.IsList():
+			for range random.IntN(4) {
+				list := message.Mutable(field).List()
+				list.Append(makeRandomValue(random, list.NewElement()))
+			}
+		default:
+			message.Set(field, makeRandomValue(random, message.NewField(field)))
+		}
+	}
+}
+
+func makeRandomValue(random *rand.Rand, zero protoreflect.Value) protoreflect.Value {
+	number := random.Uint64() >> random.IntN(65)
+	switch typed := zero.Interface().(type) {
+	case protoreflect.Message:
+		fillMessage(random, typed)
+		return zero
+	case bool:
+		return protoreflect.ValueOf(number%2 == 1)
+	case string:
+		return protoreflect.ValueOf(fmt.Sprint(number))
+	case []byte:
+		return protoreflect.ValueOf(fmt.Append(nil, number))
+	default:
+		return protoreflect.ValueOf(reflect.ValueOf(number).Convert(reflect.TypeOf(typed)).Interface())
+	}
+}
+
+func TestRequestDecoderDecodesEveryField(t *testing.T) {
+	var decoder requestDecoder
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 20_000 {
+		request := &meridianv1.Request{Tag: random.Uint64()}
+		body := request.ProtoReflect().Descriptor().Fields().ByName([]protoreflect.Name{"action", "read"}[index%2])
+		fillMessage(random, request.ProtoReflect().Mutable(body).Message())
+		if action := request.GetAction(); action != nil && index%4 == 0 {
+			action.Body = &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{}}
+			fillMessage(random, action.GetTransaction().ProtoReflect())
+		}
+		encoded, _ := request.MarshalVT()
+		assertDecoded(t, encoded, decoder.tryDecode(encoded))
+	}
+}
+
+func TestRequestDecoderAllocatesNothing(t *testing.T) {
+	var decoder requestDecoder
+	for _, encoded := range encodeSampleRequests() {
+		assertDecoded(t, encoded, decoder.tryDecode(encoded))
+		if count := testing.AllocsPerRun(10, func() { decoder.tryDecode(encoded) }); count != 0 {
+			t.Errorf("%g allocations for %x, expected none", count, encoded)
+		}
+	}
+}
+
 func BenchmarkDecodeRequest(b *testing.B) {
 	samples := encodeSampleRequests()
 	var decoder requestDecoder
-	for name, decode := range map[string]func([]byte) error{
-		"generated": func(encoded []byte) error { return new(meridianv1.Request).UnmarshalVT(encoded) },
-		"reused": func(encoded []byte) error {
-			_, err := decoder.decodeRequest(encoded)
-			return err
+	for name, decode := range map[string]func([]byte) bool{
+		"generated": func(encoded []byte) bool {
+			_, failure := requestLayout.inspectMessage(encoded)
+			return failure == nil && new(meridianv1.Request).UnmarshalVT(encoded) == nil
 		},
+		"reused": func(encoded []byte) bool { return decoder.tryDecode(encoded) != nil },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
-				if err := decode(samples[index%len(samples)]); err != nil {
-					b.Fatal(err)
+				if !decode(samples[index%len(samples)]) {
+					b.Fatalf("sample %d was not decoded", index%len(samples))
 				}
 			}
 		})

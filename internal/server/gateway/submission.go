@@ -141,6 +141,9 @@ func getTimeout(timeoutMs uint32) time.Duration {
 // decodeRequest returns the request in encoded, or else why the exchange may not send it.
 func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meridianv1.Request, *meridianv1.Error) {
 	s.decoder.skipsTransaction = skipsTransaction
+	if request := s.decoder.tryDecode(encoded); request != nil {
+		return request, authorizeRequest(s.exchange.credential, request)
+	}
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
 	}
@@ -156,8 +159,8 @@ func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meri
 			return nil, errInputBudget.details
 		}
 	}
-	request, err := s.decoder.decodeRequest(encoded)
-	if err != nil {
+	request := &meridianv1.Request{}
+	if err := request.UnmarshalVT(encoded); err != nil {
 		return nil, newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)
 	}
 	return request, authorizeRequest(s.exchange.credential, request)
