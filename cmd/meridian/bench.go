@@ -19,6 +19,7 @@ import (
 const defaultClockError = 100 * time.Millisecond
 
 type benchFlags struct {
+	siteRoundTrips           []string
 	options                  runner.Options
 	remote                   runner.Remote
 	rate, scale, storedScale float64
@@ -57,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.MachineCount, "machines", 0, "machines that the local nodes declare (default: one for each node)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of each shard of the local cluster")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay every link of the local cluster, the clients' too, by this round trip")
+	flags.StringSliceVar(&f.siteRoundTrips, "site-round-trip", nil, "the round trip between two sites of the local cluster, such as near/far=70ms; the bots are in the first site")
 	flags.StringArrayVar(&options.NodeArguments, "node-argument", nil, "an argument for each local node; repeatable")
 	flags.StringVar(&f.ledgerCPUs, "ledger-cpus", "", "CPUs of the local nodes, such as 0-23 (default: three quarters of 8 or more)")
 	flags.StringVar(&f.botCPUs, "bot-cpus", "", "CPUs of the bots (default: a quarter of 8 or more; all with --address)")
@@ -130,6 +132,11 @@ func (f *benchFlags) loadWorkload(command *cobra.Command, name string) (*workloa
 	}
 	if isSet("shards") {
 		loaded.Cluster.Shards = f.shardCount
+	}
+	for _, setting := range f.siteRoundTrips {
+		if err := loaded.Cluster.SetRoundTrip(setting); err != nil {
+			return nil, err
+		}
 	}
 	return loaded, nil
 }

@@ -62,6 +62,10 @@ type Options struct {
 	EnableSlowDisks bool
 	// RoundTrip, if not 0, is added to every connection to a node, from other nodes and from clients.
 	RoundTrip time.Duration
+	// Sites, if not empty, are taken in turn by the racks, and lead in this order. The clients are in the first.
+	Sites []string
+	// GetSiteRoundTrip, if set, returns what is added to RoundTrip between two sites, or within one.
+	GetSiteRoundTrip func(first, second string) time.Duration
 }
 
 // Cluster is a set of node processes. Its methods are safe for concurrent use.
@@ -94,7 +98,7 @@ func (o *Options) applyDefaults() (err error) {
 	o.ReplicaCount = cmp.Or(o.ReplicaCount, 3)
 	o.NodeCount = cmp.Or(o.NodeCount, o.ReplicaCount)
 	o.ShardCount = cmp.Or(o.ShardCount, o.NodeCount)
-	o.RackCount = cmp.Or(o.RackCount, o.ReplicaCount)
+	o.RackCount = cmp.Or(o.RackCount, max(o.ReplicaCount, len(o.Sites)))
 	o.MachineCount = cmp.Or(o.MachineCount, o.NodeCount)
 	if o.MachineCount < min(o.ReplicaCount, o.NodeCount) {
 		return fmt.Errorf("machine count %d is below replica count %d", o.MachineCount, o.ReplicaCount)
@@ -154,6 +158,9 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		}
 	}
 	_, err = c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool { return isHealthy(status) && (status.Settled || !isNew) })
+	if err == nil && isNew && len(c.options.Sites) > 0 {
+		return c.orderLeaderSites(ctx)
+	}
 	return err
 }
 
@@ -174,7 +181,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	options := &c.options
 	for index := range options.NodeCount {
 		machineIndex := index % options.MachineCount
-		if err := c.layout.addNode(machineIndex, fmt.Sprintf("rack%d", machineIndex%options.RackCount+1)); err != nil {
+		if err := c.layout.addNode(machineIndex, formatRackName(machineIndex%options.RackCount)); err != nil {
 			return err
 		}
 	}

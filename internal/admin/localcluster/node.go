@@ -79,13 +79,16 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 		ClientAddress: layout.ClientAddress, ProfileAddress: layout.ProfileAddress,
 		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, listenAddress: layout.ClientAddress, peerAddress: layout.PeerAddress,
 	}
-	delay := cluster.options.RoundTrip / 2
-	if cluster.options.EnableProxies || delay > 0 {
-		node.proxy, err = startProxy(proxyOptions{address: layout.ProxyAddress, target: layout.PeerAddress, delay: delay, links: &cluster.links})
+	options := &cluster.options
+	site := options.getSite(layout.Rack)
+	if options.EnableProxies || options.RoundTrip > 0 || options.GetSiteRoundTrip != nil {
+		getDelay := func(dialer string) time.Duration { return options.getDelay(cluster.findSite(dialer), site) }
+		node.proxy, err = startProxy(proxyOptions{address: layout.ProxyAddress, target: layout.PeerAddress, getDelay: getDelay, links: &cluster.links})
 	}
-	if err == nil && delay > 0 {
+	if delay := options.getClientDelay(site); err == nil && delay > 0 {
 		if node.listenAddress, err = ReserveFreeAddress(); err == nil {
-			node.clientProxy, err = startProxy(proxyOptions{address: layout.ClientAddress, target: node.listenAddress, delay: delay})
+			getDelay := func(string) time.Duration { return delay }
+			node.clientProxy, err = startProxy(proxyOptions{address: layout.ClientAddress, target: node.listenAddress, getDelay: getDelay})
 		}
 	}
 	return node, err
@@ -141,6 +144,9 @@ func (n *Node) buildArguments() []string {
 		"node", "--data-dir", n.DataDirectory, "--listen", n.listenAddress, "--advertise", n.ClientAddress, "--peer-listen", n.peerAddress,
 		"--machine", n.Machine, "--rack", n.Rack,
 		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
+	}
+	if site := options.getSite(n.Rack); site != "" {
+		arguments = append(arguments, "--site", site)
 	}
 	if n.proxy != nil {
 		arguments = append(arguments, "--peer-advertise", n.proxy.getAddress())

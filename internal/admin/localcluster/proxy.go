@@ -21,8 +21,8 @@ const (
 // proxyOptions describes a proxy in front of one port of a node.
 type proxyOptions struct {
 	address, target string
-	// delay is added to each direction.
-	delay time.Duration
+	// getDelay, if set, returns what is added to each direction of a connection. dialer is the address in its preamble, or empty.
+	getDelay func(dialer string) time.Duration
 	// links is set on a peer port, where each connection starts with the preamble that names its dialer.
 	links *linkTable
 }
@@ -75,23 +75,27 @@ func (p *proxy) forwardConnection(inbound net.Conn) {
 	if err != nil {
 		return
 	}
+	var delay time.Duration
+	if p.getDelay != nil {
+		delay = p.getDelay(forward.direction.source)
+	}
 	backward := forward
 	backward.direction = forward.direction.reverse()
-	go p.copyStream(inbound, outbound, &backward)
-	p.copyStream(outbound, io.MultiReader(&consumed, inbound), &forward)
+	go copyStream(inbound, outbound, &backward, delay)
+	copyStream(outbound, io.MultiReader(&consumed, inbound), &forward, delay)
 }
 
 // copyStream copies source to destination until either fails, then closes destination.
-func (p *proxy) copyStream(destination net.Conn, source io.Reader, stream *lossyStream) {
+func copyStream(destination net.Conn, source io.Reader, stream *lossyStream, delay time.Duration) {
 	defer destination.Close()
 	write := func(data []byte) error {
 		stream.waitForDelivery(len(data))
 		_, err := destination.Write(data)
 		return err
 	}
-	if p.delay > 0 {
+	if delay > 0 {
 		var flush func()
-		write, flush = delayWrites(write, p.delay)
+		write, flush = delayWrites(write, delay)
 		defer flush()
 	}
 	for buffer := make([]byte, minProxyBufferBytes); ; {

@@ -99,7 +99,7 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 	if err != nil {
 		return err
 	}
-	nodeIDs, err := chooseNodes(status, fault.Target)
+	nodeIDs, err := chooseNodes(status, fault.Target, fault.Site)
 	if err != nil {
 		return err
 	}
@@ -111,9 +111,11 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 	if fault.Type == workload.RestartNodes {
 		return r.restartInTurn(ctx, fault, nodes)
 	}
-	operation, err := newNodeOperation(ctx, r.target.local, fault.Fault, nodes)
-	if err != nil {
-		return err
+	operation, isChange := newClusterChange(ctx, r.target.local, status, fault.Type, nodeIDs)
+	if !isChange {
+		if operation, err = newNodeOperation(ctx, r.target.local, fault.Fault, nodes); err != nil {
+			return err
+		}
 	}
 	names := strings.Join(fault.nodeNames, ", ")
 	if fault.keepsNodes = operation.keepsNodes; fault.keepsNodes {
@@ -173,7 +175,15 @@ func losesMajority(shard *meridianv1.GroupStatus, failedNodeIDs []uint32) bool {
 }
 
 // chooseNodes returns the IDs of the nodes that target selects. A rack is that of the busiest leader.
-func chooseNodes(status *meridianv1.ClusterStatus, target string) (nodeIDs []uint32, err error) {
+func chooseNodes(status *meridianv1.ClusterStatus, target, site string) (nodeIDs []uint32, err error) {
+	if target == workload.TargetSite {
+		for _, node := range status.Nodes {
+			if node.Location.GetSite() == site {
+				nodeIDs = append(nodeIDs, node.Id)
+			}
+		}
+		return nodeIDs, nil
+	}
 	if target == workload.TargetShardMajority {
 		for _, shard := range status.Shards {
 			voters := listVoters(shard)

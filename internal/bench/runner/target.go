@@ -47,9 +47,14 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 		}
 		archiveArguments = []string{argument}
 	}
+	var getSiteRoundTrip func(first, second string) time.Duration
+	if len(size.RoundTrips) > 0 {
+		getSiteRoundTrip = size.GetRoundTrip
+	}
 	t.local, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: options.Binary, Directory: directory, NodeCount: size.Nodes, MachineCount: options.MachineCount, ShardCount: size.Shards,
 		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(archiveArguments, options.NodeArguments...),
+		Sites: size.Sites, GetSiteRoundTrip: getSiteRoundTrip,
 		RoundTrip: options.RoundTrip, EnableProfiling: options.ProfileDirectory != "", EnableSlowDisks: options.Workload.HasFault(workload.SlowDisk),
 		EnableProxies: options.Workload.HasFault(workload.IsolateNodes, workload.CutOutbound, workload.CutInbound, workload.LosePackets),
 	})

@@ -63,6 +63,7 @@ func (w *Workload) Prepare() error {
 	checkRange(v, "retry.timeout", w.Retry.Timeout, time.Millisecond, time.Hour)
 	checkRange(v, "retry.min_backoff", w.Retry.MinBackoff, time.Millisecond, time.Hour)
 	checkRange(v, "retry.max_backoff", w.Retry.MaxBackoff, w.Retry.MinBackoff, time.Hour)
+	v.checkSites(&w.Cluster)
 	v.checkWorld(&w.World)
 	v.checkActions(&w.Actions, w.World.Price.Min)
 	for _, name := range SortKeys(w.HotKeys) {
@@ -228,7 +229,10 @@ func (v *validator) checkFault(w *Workload, path string, fault Fault) {
 		checkRange(v, path+".item_count", fault.ItemCount, 1, math.MaxInt32)
 	}
 	if fault.IsNodeFault() {
-		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetLeaderPair, TargetRack, TargetShardMajority, TargetAll})
+		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetLeaderPair, TargetRack, TargetSite, TargetShardMajority, TargetAll})
+		if fault.Target == TargetSite {
+			v.checkChoice(path+".site", fault.Site, w.Cluster.Sites)
+		}
 	} else {
 		v.check(w.World.OnlinePlayers > 0, "%s needs online players, but world.online_players is 0", path)
 	}

@@ -40,10 +40,14 @@ const (
 	UniformArrivals = "uniform"
 )
 
-// Cluster is the size of the local cluster that the benchmark starts.
+// Cluster describes the local cluster that the benchmark starts.
 type Cluster struct {
 	Nodes  int `yaml:"nodes"`
 	Shards int `yaml:"shards"`
+	// Sites lead in this order. The bots are in the first.
+	Sites []string `yaml:"sites"`
+	// RoundTrips has keys such as "near/far", and "near/near" for the links within a site.
+	RoundTrips map[string]time.Duration `yaml:"round_trips"`
 }
 
 // WorldParameters describes the stored accounts and the online population.
@@ -198,6 +202,9 @@ const (
 	SlowDisk        = "slow_disk"
 	ThrottleNodes   = "throttle_nodes"
 	LimitCPU        = "limit_cpu"
+	SplitShard      = "split_shard"
+	AddNodes        = "add_nodes"
+	DrainNodes      = "drain_nodes"
 	KillInstances   = "kill_instances"
 	FreezeInstance  = "freeze_instance"
 	TakeOverPlayers = "take_over_players"
@@ -205,7 +212,10 @@ const (
 
 // The types of the faults that act on ledger nodes and on bot processes.
 var (
-	nodeFaultTypes     = []string{KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk, ThrottleNodes, LimitCPU}
+	nodeFaultTypes = []string{
+		KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk, ThrottleNodes, LimitCPU,
+		SplitShard, AddNodes, DrainNodes,
+	}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )
 
@@ -214,6 +224,7 @@ const (
 	TargetMostLeaders   = "most_leaders"
 	TargetLeaderPair    = "leader_pair"
 	TargetRack          = "rack"
+	TargetSite          = "site"
 	TargetShardMajority = "shard_majority"
 	TargetAll           = "all"
 )
@@ -225,6 +236,8 @@ type Fault struct {
 	Duration time.Duration `yaml:"duration"`
 	// Target selects the nodes of a node fault.
 	Target string `yaml:"target"`
+	// Site is that of TargetSite.
+	Site string `yaml:"site"`
 	// Binary, if set, is the executable with which a RestartNodes fault starts the nodes.
 	Binary string `yaml:"binary"`
 	// LossFraction is the share of its packets that a LosePackets fault loses, or a cut, where 0 means all.
