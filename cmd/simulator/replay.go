@@ -40,7 +40,7 @@ func newReplayCommand() *cobra.Command {
 }
 
 func addTargetFlag(command *cobra.Command, target *simulator.Target) {
-	command.Flags().StringVar((*string)(target), "target", string(simulator.TargetLedger), "code to simulate: ledger or replica")
+	command.Flags().StringVar((*string)(target), "target", string(simulator.TargetLedger), "code to simulate: ledger, replica or fork")
 }
 
 func addAwaitedViolationFlag(command *cobra.Command, text *string) {

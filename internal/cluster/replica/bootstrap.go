@@ -85,7 +85,7 @@ func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error
 		switch parent := h.groupsByID[d.parent]; {
 		case parent != nil && parent.replica == d.replica:
 			// A floor that includes the entry shows a recovery after it, so the disk may have forgotten the child.
-			d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.index >= options.Index
+			d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.term > 0 && parent.floor.index >= options.Index
 		case slices.Contains(h.formerReplicas[d.parent], d.replica):
 			// The parent's replica ended before it reached the entry. This log held it, so it would hold the child too.
 			d.isSuspect = true

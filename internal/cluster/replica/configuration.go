@@ -39,6 +39,8 @@ type configuration struct {
 	voters, learners []ID
 	// A joint configuration has voters that are only in its new voter set (joining) or only in its old one (leaving).
 	joining, leaving []ID
+	// branches identifies the history, up to the entry for which the configuration is stated: see branches.go.
+	branches []Branch
 }
 
 func newConfiguration(index uint64, state *raftpb.ConfState) configuration {
@@ -138,10 +140,15 @@ func readJointConfiguration(reader *codec.Reader) configuration {
 }
 
 // metadataVersion is the format version of Checkpoint.Metadata. The machine checksums it. Version 1 has no joint configurations.
-const metadataVersion = 2
+// Version 2 has no branches, and is written for a history without any, which is every history before cluster version 5.
+const metadataVersion = 3
 
 func newCheckpoint(last entryID, c configuration) Checkpoint {
-	metadata := appendJointConfiguration(codec.AppendUint([]byte{metadataVersion}, last.term), c)
+	metadata := appendJointConfiguration(codec.AppendUint([]byte{2}, last.term), c)
+	if len(c.branches) > 0 {
+		metadata[0] = metadataVersion
+		metadata = appendBranches(metadata, c.branches)
+	}
 	return Checkpoint{Index: last.index, Metadata: metadata}
 }
 
@@ -158,6 +165,9 @@ func decodeCheckpoint(checkpoint Checkpoint) (entryID, configuration, error) {
 		read = readConfiguration
 	}
 	c := read(&reader)
+	if version >= 3 {
+		c.branches = readBranches(&reader)
+	}
 	if reader.Err() != nil {
 		return entryID{}, configuration{}, fmt.Errorf("metadata of checkpoint %d: %w", checkpoint.Index, platform.ErrCorrupt)
 	}

@@ -170,14 +170,14 @@ func (g *group) handleMessage(m *message) {
 	case m.kind == messageWitnessReply:
 		g.handleWitnessReply(m)
 	case m.kind == messageChallenge:
-		g.challengeConfiguration(m.number)
+		g.handleChallenge(m)
 	case m.kind == messageObsolete:
 		g.handleObsolete(m)
 	case m.kind == messageMembershipQuery:
 		g.handleMembershipQuery(m)
 	case m.kind == messageRemoval:
 		g.handleRemoval(m.configuration)
-	case isHeartbeat && !g.admitHeartbeat(m.from, m.annotation.configurationIndex):
+	case m.kind == messageRaft && !g.admitSender(m):
 	case g.isSuspect:
 		g.recovery.observeSender(m)
 	case m.kind == messageRaft:
@@ -233,11 +233,8 @@ func (g *group) handleRaftMessage(m *raftpb.Message, note annotation) {
 			g.sendDigests(ID(m.GetFrom()))
 		}
 	case raftpb.MsgApp:
-		if g.isUnverifiedLeader(ID(m.GetFrom())) {
-			return
-		}
 		if isCurrent && g.contradictsCommittedEntry(m) {
-			g.markObsolete(0)
+			g.markObsolete(configuration{})
 			return
 		}
 		g.observeLeader(m.GetTerm())

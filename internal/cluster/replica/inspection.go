@@ -74,7 +74,7 @@ func InspectFrame(frame []byte, visit func(MessageInfo)) error {
 		if m.kind == messageRaft && !m.raft.GetReject() {
 			info.Type, info.Entry = inspectedRaftTypes[m.raft.GetType()], EntryID{m.raft.GetLogTerm(), m.raft.GetIndex()}
 			for _, entry := range m.raft.GetEntries() {
-				if info.Entry = exportEntryID(getEntryID(entry)); entry.GetType() != raftpb.EntryNormal {
+				if info.Entry = exportEntryID(getEntryID(entry)); entry.GetType() != raftpb.EntryNormal && entry.GetType() != entryBranch {
 					info.ChangeIndex = entry.GetIndex()
 				}
 			}

@@ -56,6 +56,7 @@ func (g *group) startLeading() {
 	for _, m := range g.members {
 		m.memberProgress = g.newMemberProgress()
 	}
+	g.proposeBranchIfDue()
 	g.stepLocal(raftpb.MsgBeat)
 }
 

@@ -53,7 +53,10 @@ func (g *group) setConfiguration(next configuration) {
 			g.members = append(g.members, &member{id: id, memberProgress: g.newMemberProgress()})
 		}
 	}
-	g.configuration = next
+	g.configuration, g.witnesses.verifiedPeers = next, nil
+	if topology := g.host.options.Topology; topology != nil {
+		topology.RecordBranches(g.id, next.branches)
+	}
 	for _, m := range previous {
 		if !next.hasMember(m.id) && g.isLeader() {
 			g.cancelUpload(m)
@@ -82,7 +85,13 @@ func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
 		// The configuration came from a peer: see peer_checkpoint.go.
 		return
 	}
-	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(g.decodeChange(entry))))
+	if entry.GetType() == entryBranch {
+		g.applyBranch(entry)
+		return
+	}
+	next := newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(g.decodeChange(entry)))
+	next.branches = g.configuration.branches
+	g.setConfiguration(next)
 	g.broadcastLogReaders()
 	if g.isLeader() {
 		g.leading.settleIndex = g.lastEntry.index + 1
@@ -131,7 +140,7 @@ func (g *group) proposeVoters(voters []ID) {
 // configuration. Only the logs of earlier releases have such entries.
 func (g *group) listDirectPromotions() (promoted []ID) {
 	for index, entry := range g.log.configurationChanges {
-		if index <= g.configuration.index {
+		if index <= g.configuration.index || entry.GetType() == entryBranch {
 			continue
 		}
 		change := g.decodeChange(entry)
@@ -373,9 +382,9 @@ func (g *group) handleRemoval(settled configuration) {
 	known := g.getKnownConfiguration()
 	isNewer := settled.index > known.index || settled.index == known.index && !known.hasMember(g.replica)
 	switch {
-	case !g.phase.knowsConfiguration() || known.index == 0 || !isNewer || settled.hasMember(g.replica) || g.checkConfiguration(settled.index):
+	case !g.phase.knowsConfiguration() || known.index == 0 || !g.admitConfiguration(settled) || !isNewer || settled.hasMember(g.replica):
 	case g.phase.runsRaft() && g.leader != 0 && known.hasVoter(g.replica) && !slices.Contains(known.leaving, g.replica):
-		g.challengeConfiguration(settled.index)
+		g.challengeConfiguration(settled)
 	default:
 		g.remove()
 	}

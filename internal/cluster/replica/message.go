@@ -58,16 +58,19 @@ const (
 	messageDigests
 	// messageOutvoted names the digest that a quorum has in place of the recipient's: term, number (its value), entry (its index).
 	messageOutvoted
-	// messageWitnessQuery asks the recipient's node for the newest configuration that it knows.
+	// messageWitnessQuery asks the recipient's node for the newest configuration that it knows: configuration (the sender's).
 	messageWitnessQuery
 	// messageWitnessReply: configuration (that of the node's replica, if it has one), number (the configuration index in its topology),
 	// isTrusted (that replica has applied all its committed changes).
 	messageWitnessReply
-	// messageChallenge tells the leader of a committed configuration that the sender lacks: number (its index).
+	// messageChallenge tells the leader of a committed configuration that the sender lacks: number (its index), configuration.
 	messageChallenge
-	// messageObsolete says that the sender's history lacks a committed configuration: number (its index).
+	// messageObsolete names the configuration that has ended the sender's history: configuration, number (its index, if a log and not the branches proved that).
 	messageObsolete
 )
+
+// branchesFlag is set in the kind of a message that ends with the branches of its configuration.
+const branchesFlag messageKind = 0x80
 
 func (k messageKind) hasRaftMessage() bool { return k == messageRaft || k == messageEntryReply }
 
@@ -140,6 +143,7 @@ func (b *frameBuilder) addMessage(m *message) {
 	if b.isEmpty() {
 		b.buffer = append(b.buffer, wireVersion)
 	}
+	kindOffset := len(b.buffer)
 	b.buffer = codec.AppendUint(append(b.buffer, byte(m.kind)), uint64(m.group))
 	b.buffer = codec.AppendUint(codec.AppendUint(b.buffer, uint64(m.from)), uint64(m.to))
 	if m.kind.hasRaftMessage() {
@@ -150,6 +154,10 @@ func (b *frameBuilder) addMessage(m *message) {
 		b.buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(b.buffer, m.term), m.number), m.fenceTerm)
 		b.buffer = codec.AppendBool(codec.AppendUint(b.buffer, m.committedTerm), m.isTrusted)
 		b.buffer = codec.AppendBytes(appendJointConfiguration(appendEntryID(b.buffer, m.entry), m.configuration), m.manifest)
+		if branches := m.configuration.branches; len(branches) > 0 {
+			b.buffer[kindOffset] |= byte(branchesFlag)
+			b.buffer = appendBranches(b.buffer, branches)
+		}
 	}
 	b.totalBytes += len(b.buffer) - previousBytes
 }
@@ -208,6 +216,9 @@ func decodeFrame(frame []byte, visit func(message)) error {
 			m.term, m.number, m.fenceTerm = reader.Uint(), reader.Uint(), reader.Uint()
 			m.committedTerm, m.isTrusted = reader.Uint(), reader.Bool()
 			m.entry, m.configuration, m.manifest = readEntryID(&reader), readJointConfiguration(&reader), reader.Bytes()
+			if m.kind&branchesFlag != 0 {
+				m.kind, m.configuration.branches = m.kind&^branchesFlag, readBranches(&reader)
+			}
 		}
 		if reader.Err() == nil {
 			visit(m)

@@ -10,12 +10,14 @@ import (
 // Obsolete histories.
 //
 // If no witness knows better, old disks of a former voter set recover and commit entries of their own. That history is obsolete: it lacks a
-// configuration that the group has committed. A replica that is told of a configuration index above its own has proof of this if
+// configuration that the group has committed. Every configuration that a replica is told of passes admitConfiguration, which compares the
+// branches of both histories. A fork from before cluster version 5 has no branch, and a topology names only an index. For those, a replica
+// that is told of a configuration index above its own has proof if
 //
 //   - it has committed that index, and so another entry than that change; or
 //   - it leads, and commits an entry that it has appended since. A leader of the same history would have had the change before that entry.
 //
-// A follower passes the index to its leader. A replica with proof tells its members, stops answering, saves a checkpoint and ends.
+// A follower passes the configuration to its leader. A replica with proof tells its members, stops answering, saves a checkpoint and ends.
 // Its directory holds acknowledged actions that no other history has, so only an operator deletes it.
 
 const (
@@ -26,10 +28,10 @@ const (
 	recordedChangeTimeout = 10 * time.Second
 )
 
-// challenge is a leader's test of a configuration index above its own.
+// challenge is a leader's test of a configuration with a higher index than its own.
 type challenge struct {
-	configurationIndex uint64
-	// entry was appended after the leader was told of configurationIndex.
+	configuration configuration
+	// entry was appended after the leader was told of configuration.
 	entry entryID
 }
 
@@ -38,36 +40,52 @@ type obsoleteState struct {
 	isSaving bool
 }
 
-// checkConfiguration takes the index of a committed configuration, and reports whether the replica is obsolete by its own log.
-func (g *group) checkConfiguration(index uint64) (isObsolete bool) {
-	if g.configuration.index > 0 && g.configuration.index < index && index <= g.dispatched.index {
-		g.markObsolete(index)
+// admitConfiguration takes a committed configuration, and reports whether it may belong to the replica's history. It marks the
+// replica obsolete if other proves that.
+func (g *group) admitConfiguration(other configuration) bool {
+	if g.configuration.supersedes(other) {
+		return false
 	}
-	return g.obsolete != nil
+	if other.supersedes(g.configuration) || g.hasSkippedChange(other.index) {
+		g.markObsolete(other)
+	}
+	return g.obsolete == nil
 }
 
-// challengeConfiguration is checkConfiguration, and also has the leader test an index that is beyond the committed entries.
-func (g *group) challengeConfiguration(index uint64) {
-	if g.processReady(); g.checkConfiguration(index) || index <= g.getKnownConfiguration().index || g.leader == 0 {
+// hasSkippedChange reports whether the replica has committed another entry than a change of the configuration at index.
+func (g *group) hasSkippedChange(index uint64) bool {
+	return g.configuration.index > 0 && g.configuration.index < index && index <= g.dispatched.index
+}
+
+// challengeConfiguration is admitConfiguration, and also has the leader test a configuration that is beyond the committed entries.
+func (g *group) challengeConfiguration(other configuration) {
+	if g.processReady(); !g.admitConfiguration(other) || other.index <= g.getKnownConfiguration().index || g.leader == 0 {
 		return
 	}
 	if !g.isLeader() {
-		g.sendMessage(message{kind: messageChallenge, to: g.leader, number: index})
+		g.sendMessage(message{kind: messageChallenge, to: g.leader, number: other.index, configuration: other})
 	} else if !g.hasPendingChallenge() {
-		g.challenge = challenge{index, entryID{g.hardState.term, g.lastEntry.index + 1}}
+		g.challenge = challenge{other, entryID{g.hardState.term, g.lastEntry.index + 1}}
 		g.proposeEmptyEntry()
 	}
 }
 
+// handleChallenge takes the index from number, because earlier releases send no configuration.
+func (g *group) handleChallenge(m *message) {
+	m.configuration.index = m.number
+	g.challengeConfiguration(m.configuration)
+}
+
 func (g *group) hasPendingChallenge() bool {
-	return g.challenge.entry.term == g.hardState.term && g.challenge.configurationIndex > g.configuration.index
+	return g.challenge.entry.term == g.hardState.term && g.challenge.configuration.index > g.configuration.index
 }
 
 // resolveChallenge is called after each change of the committed entries.
 func (g *group) resolveChallenge() {
-	c := g.challenge
-	if c.configurationIndex > g.configuration.index && g.dispatched.term == c.entry.term && g.dispatched.index >= c.entry.index {
-		g.markObsolete(c.configurationIndex)
+	c := &g.challenge
+	if c.configuration.index > g.configuration.index && g.dispatched.term == c.entry.term && g.dispatched.index >= c.entry.index &&
+		g.admitConfiguration(c.configuration) {
+		g.markObsolete(c.configuration)
 	}
 }
 
@@ -77,23 +95,27 @@ func (g *group) mayBeObsolete() bool {
 	return g.hasPendingChallenge() || w.recordedIndex > g.configuration.index && g.host.now < w.recordedTime+recordedChangeTimeout
 }
 
-// admitHeartbeat reports whether the library should get a heartbeat. A voter of two histories would pass each leader's term to the other,
-// so a leader from outside the configuration is ignored while the replica has one, and whichever has the older configuration is challenged.
-func (g *group) admitHeartbeat(sender ID, configurationIndex uint64) bool {
-	if g.checkConfiguration(configurationIndex) || !g.isUnverifiedLeader(sender) {
-		return g.obsolete == nil
+// admitSender reports whether the library should get the Raft message m. Such a message does not name its history, and a replica can be a
+// voter of two. It would pass each leader's term to the other, vote without what it has forgotten, and acknowledge committed entries
+// without comparing them. So it first compares configurations with a sender that is no member, or whose heartbeat contradicts its own.
+func (g *group) admitSender(m *message) bool {
+	isUnknown := m.from != g.leader && g.configuration.index > 0 && !g.configuration.hasMember(m.from)
+	switch m.raft.GetType() {
+	case raftpb.MsgApp:
+		return !isUnknown
+	case raftpb.MsgHeartbeat:
+		index := m.annotation.configurationIndex
+		if isUnknown || index < g.configuration.index || g.hasSkippedChange(index) {
+			g.queryWitness(m.from)
+		}
+		return !g.hasSkippedChange(index) && (!isUnknown || g.leader == 0 && slices.Contains(g.witnesses.verifiedPeers, m.from))
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if isUnknown && !slices.Contains(g.witnesses.verifiedPeers, m.from) {
+			g.queryWitness(m.from)
+			return false
+		}
 	}
-	if configurationIndex < g.configuration.index {
-		g.sendMessage(message{kind: messageChallenge, to: sender, number: g.configuration.index})
-	}
-	g.challengeConfiguration(configurationIndex)
-	return g.leader == 0 && g.obsolete == nil
-}
-
-// isUnverifiedLeader reports whether sender is outside the configuration, and no heartbeat of it has been admitted. Its appends are
-// dropped, because the library would acknowledge the committed entries of an obsolete replica without comparing them.
-func (g *group) isUnverifiedLeader(sender ID) bool {
-	return sender != g.leader && g.configuration.index > 0 && !g.configuration.hasMember(sender)
+	return true
 }
 
 // contradictsCommittedEntry reports whether the append m, of the present or a later term, has another term at an index that is committed here.
@@ -107,23 +129,29 @@ func (g *group) contradictsCommittedEntry(m *raftpb.Message) bool {
 }
 
 func (g *group) handleObsolete(m *message) {
-	if g.configuration.hasMember(m.from) && m.number > g.configuration.index {
-		g.markObsolete(m.number)
+	if g.admitConfiguration(m.configuration) && g.configuration.hasMember(m.from) && m.number > g.configuration.index {
+		m.configuration.index = m.number
+		g.markObsolete(m.configuration)
 	}
 }
 
-// markObsolete makes the replica drop all messages and ticks. newerIndex is that of the configuration that it lacks, or 0 if that is unknown.
-func (g *group) markObsolete(newerIndex uint64) {
+// markObsolete makes the replica drop all messages and ticks. present is the configuration that it lacks, or the zero value if that is unknown.
+func (g *group) markObsolete(present configuration) {
 	if g.obsolete != nil {
 		return
 	}
 	g.obsolete = &obsoleteState{deadline: g.host.now + obsoleteCheckpointTimeout}
 	g.logger.Error("the replica has an obsolete history, from old disks of former voters; the actions that it has acknowledged since its recovery are lost",
-		"configuration_index", g.configuration.index, "newer_configuration_index", newerIndex, "commit_index", g.dispatched.index,
+		"configuration_index", g.configuration.index, "branches", g.configuration.branches,
+		"present_configuration_index", present.index, "present_branches", present.branches, "commit_index", g.dispatched.index,
 		"kept_directory", g.host.directories.getObsoletePath(g.getDirectory()))
+	notice := message{kind: messageObsolete, configuration: present}
+	if !present.supersedes(g.configuration) {
+		notice.number = present.index
+	}
 	for _, m := range g.members {
-		if m.id != g.replica && newerIndex > 0 {
-			g.sendMessage(message{kind: messageObsolete, to: m.id, number: newerIndex})
+		if notice.to = m.id; m.id != g.replica && present.index > 0 {
+			g.sendMessage(notice)
 		}
 	}
 	if g.isLeader() {

@@ -9,7 +9,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// fixedTopology lists all nodes of a cluster as witnesses. Unless isActive is set, it has them all as dead, so a recovery does not need them.
+// fixedTopology lists all nodes of a cluster as witnesses. Unless isActive is set, too few of them are possible voters to block a recovery.
 type fixedTopology struct {
 	nodeCount          int
 	configurationIndex uint64
@@ -18,7 +18,15 @@ type fixedTopology struct {
 
 func (fixedTopology) HasUnknownPeer() bool { return false }
 
-func (f fixedTopology) IsActive(platform.NodeID) bool { return f.isActive }
+func (fixedTopology) RecordBranches(GroupID, []Branch) {}
+
+func (f fixedTopology) ListPossibleVoters(group GroupID) []platform.NodeID {
+	if !f.isActive {
+		// One silent node makes a recovery wait for witnessTimeout.
+		return []platform.NodeID{4}
+	}
+	return f.ListWitnesses(group)
+}
 
 func (f fixedTopology) GetConfigurationIndex(GroupID) uint64 { return f.configurationIndex }
 

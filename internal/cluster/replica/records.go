@@ -218,8 +218,8 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 			reader.Fail()
 			break
 		}
-		if entryType := entry.GetType(); entryType > raftpb.EntryConfChangeV2 {
-			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected 0 to %d", group, entry.GetIndex(), entryType, raftpb.EntryConfChangeV2)
+		if entryType := entry.GetType(); entryType > entryBranch {
+			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected 0 to %d", group, entry.GetIndex(), entryType, entryBranch)
 		}
 		s.getReplica(group).log.replayEntry(entry, location)
 	case recordClearLog:

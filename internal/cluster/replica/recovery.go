@@ -117,8 +117,9 @@ func (g *group) advanceRecovery() {
 	case r.isAwaitingWitnesses:
 		g.sendProbes()
 	case isComplete:
-		if !r.hasTrustedQuorum() {
-			g.witnesses.unverifiedIndex = r.configuration.index
+		if g.witnesses.isUnverified = !r.hasTrustedQuorum(); g.witnesses.isUnverified {
+			// The floor then marks the end of the longest log, for proposeBranchIfDue.
+			r.highestEntry = getLaterEntry(r.highestEntry, g.lastEntry)
 		}
 		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index,
 			"silent_voters", g.getAwaitedVoters())
@@ -164,7 +165,7 @@ func (g *group) endSuspicion() {
 }
 
 func (g *group) handleProbe(m *message) {
-	if g.checkConfiguration(m.configuration.index) {
+	if !g.admitConfiguration(m.configuration) {
 		return
 	}
 	g.advanceTerm(m.fenceTerm)
@@ -201,10 +202,10 @@ func (g *group) sendProbeReply(reply message) {
 
 func (g *group) handleProbeReply(m *message) {
 	r := g.recovery
-	if r == nil || m.number != r.nonce || m.fenceTerm != r.fenceTerm {
+	if r == nil || m.number != r.nonce || m.fenceTerm != r.fenceTerm || !g.admitConfiguration(m.configuration) {
 		return
 	}
-	if m.configuration.index > r.configuration.index {
+	if m.configuration.isNewerThan(r.configuration) {
 		r.configuration = m.configuration
 	} else if m.configuration.index == r.configuration.index {
 		r.configuration = r.configuration.addJoiningVoters(m.configuration.joining)
@@ -228,7 +229,8 @@ func (g *group) isTrusted() bool { return !g.isSuspect && !g.lastEntry.isBefore(
 func (g *group) confirmDisk() {
 	if !g.isTrusted() {
 		g.logger.Warn("an operator confirmed the disk", "awaited_voters", g.getAwaitedVoters())
-		g.floor, g.witnesses.unverifiedIndex = entryID{}, g.getKnownConfiguration().index
+		// A floor of term 0 restricts no vote, and still marks the end of the recovery for proposeBranchIfDue.
+		g.floor, g.witnesses.isUnverified = entryID{index: max(g.log.getLastIndex(), g.checkpointIndex, g.initial.index)}, true
 		g.endSuspicion()
 	}
 }

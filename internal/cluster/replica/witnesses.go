@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,10 +17,11 @@ import (
 //   - If a witness has a replica with a newer one, the recovery starts again with its voters.
 //   - If a topology names a configuration index that no voter's log reaches, the recovery does not end. The longest log of
 //     an intact group has every committed entry, so this delays no other recovery.
-//   - Without a trusted quorum, the recovery waits while the silent witnesses are enough to be the intact majority of a newer
+//   - Without a trusted quorum, the recovery waits while the possible voters that are silent could be the intact majority of a newer
 //     configuration. For fewer it waits witnessTimeout, so one dead node blocks no group of which it is no member.
 //
-// The replica keeps asking the witnesses that were silent. obsolete.go covers a newer configuration on nodes that are no witnesses.
+// So an intact present voter answers, provided that the present voters are among the possible ones. No rule can cover nodes that joined
+// after the disks' time: to the disks, their silence is a power loss of the whole cluster. obsolete.go ends the history that then starts.
 
 const (
 	// witnessTimeout counts from the first reply of the last voter.
@@ -34,21 +36,28 @@ type Topology interface {
 	GetConfigurationIndex(group GroupID) uint64
 	// ListWitnesses returns the nodes that hold a replica of group, and others that may know of a newer configuration.
 	ListWitnesses(group GroupID) []platform.NodeID
+	// ListPossibleVoters returns the nodes to which the voters of group may have moved. One that is no witness counts as silent.
+	ListPossibleVoters(group GroupID) []platform.NodeID
 	// HasUnknownPeer reports whether a node that this copy lacks has made contact. ListWitnesses then includes it.
 	HasUnknownPeer() bool
-	// IsActive reports whether node may get new replicas.
-	IsActive(node platform.NodeID) bool
+	// RecordBranches receives the branches of the local replica of group, before its machine is given any later entry or leadership.
+	RecordBranches(group GroupID, branches []Branch)
 }
 
 type witnessState struct {
-	// answeredNodes have named no newer configuration, since the start of the recovery or the last change of recordedIndex.
+	// answeredNodes have named no newer configuration, since the start of the process or the last rise of recordedIndex.
 	answeredNodes []platform.NodeID
-	// recordedIndex is the highest configuration index that a topology has named while it was above the replica's, and recordedTime when it did.
+	// verifiedPeers have named a configuration that may belong to the replica's history, since its own last changed.
+	verifiedPeers []ID
+	// recordedIndexes holds the configuration index that each node's topology has last named, if that was above the replica's.
+	// It can fall, because a topology may be obsolete too.
+	recordedIndexes map[platform.NodeID]uint64
+	// recordedIndex is the highest of recordedIndexes, and recordedTime when it last rose.
 	recordedIndex uint64
 	recordedTime  time.Duration
-	// unverifiedIndex is the index of the configuration with which the replica has recovered without a trusted quorum or been confirmed, or 0.
-	unverifiedIndex uint64
-	lastQueryTime   time.Duration
+	// isUnverified reports that this process has ended a recovery without a trusted quorum.
+	isUnverified  bool
+	lastQueryTime time.Duration
 }
 
 func (h *Host) getRecordedIndex(group GroupID) uint64 {
@@ -58,55 +67,94 @@ func (h *Host) getRecordedIndex(group GroupID) uint64 {
 	return h.options.Topology.GetConfigurationIndex(group)
 }
 
-func (g *group) observeRecordedIndex(index uint64) {
-	if w := &g.witnesses; index > max(w.recordedIndex, g.getKnownConfiguration().index) {
-		w.recordedIndex, w.recordedTime, w.answeredNodes = index, g.host.now, nil
+func (g *group) observeRecordedIndex(node platform.NodeID, index uint64) {
+	w := &g.witnesses
+	if w.recordedIndexes == nil {
+		w.recordedIndexes = map[platform.NodeID]uint64{}
 	}
+	if delete(w.recordedIndexes, node); index > g.getKnownConfiguration().index {
+		if w.recordedIndexes[node] = index; index > w.recordedIndex {
+			w.recordedTime, w.answeredNodes = g.host.now, nil
+		}
+	}
+	w.recordedIndex = 0
+	for _, recorded := range w.recordedIndexes {
+		w.recordedIndex = max(w.recordedIndex, recorded)
+	}
+}
+
+// selectSilentNodes deletes from nodes the local one and those that have answered.
+func (g *group) selectSilentNodes(nodes []platform.NodeID) []platform.NodeID {
+	return slices.DeleteFunc(nodes, func(node platform.NodeID) bool {
+		return node == g.host.options.NodeID || slices.Contains(g.witnesses.answeredNodes, node)
+	})
 }
 
 func (g *group) listSilentWitnesses() []platform.NodeID {
 	if g.host.options.Topology == nil {
 		return nil
 	}
-	return slices.DeleteFunc(g.host.options.Topology.ListWitnesses(g.id), func(node platform.NodeID) bool {
-		return node == g.host.options.NodeID || slices.Contains(g.witnesses.answeredNodes, node)
-	})
+	return g.selectSilentNodes(g.host.options.Topology.ListWitnesses(g.id))
 }
 
-// queryWitnesses asks the silent witnesses, if the replica has a reason to doubt its configuration.
+// queryWitnesses asks the silent witnesses, if the replica has a reason to doubt its configuration. A suspect one also asks those
+// whose topologies block its recovery.
 func (g *group) queryWitnesses() {
 	topology := g.host.options.Topology
 	if topology == nil {
 		return
 	}
-	g.observeRecordedIndex(topology.GetConfigurationIndex(g.id))
-	w, index := &g.witnesses, g.getKnownConfiguration().index
-	isInDoubt := index > 0 && (w.unverifiedIndex >= index || w.recordedIndex > index || topology.HasUnknownPeer())
-	if g.isSuspect || isInDoubt && g.host.hasElapsed(&w.lastQueryTime, witnessQueryInterval) {
-		for _, node := range g.listSilentWitnesses() {
-			g.sendMessage(message{kind: messageWitnessQuery, to: ID(node) << 32})
+	g.observeRecordedIndex(g.host.options.NodeID, topology.GetConfigurationIndex(g.id))
+	w, known := &g.witnesses, g.getKnownConfiguration()
+	isInDoubt := known.index > 0 && (w.isUnverified || len(known.branches) > 0 || w.recordedIndex > known.index || topology.HasUnknownPeer())
+	if !g.isSuspect && (!isInDoubt || !g.host.hasElapsed(&w.lastQueryTime, witnessQueryInterval)) {
+		return
+	}
+	nodes := g.listSilentWitnesses()
+	if g.recovery != nil && g.lacksRecordedConfiguration() {
+		nodes = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(nodes, maps.Keys(w.recordedIndexes)))))
+	}
+	for _, node := range nodes {
+		if node != g.host.options.NodeID {
+			g.queryWitness(ID(node) << 32)
 		}
 	}
+}
+
+// queryWitness exchanges configurations with the node of peer.
+func (g *group) queryWitness(peer ID) {
+	g.sendMessage(message{kind: messageWitnessQuery, to: peer, configuration: g.configuration})
 }
 
 // handleWitnessQuery marks its reply as incomplete while the local replica may have a newer configuration than it can name.
 func (h *Host) handleWitnessQuery(m *message) {
 	reply := message{kind: messageWitnessReply, group: m.group, from: m.to, to: m.from, number: h.getRecordedIndex(m.group), isTrusted: true}
-	if g := h.groupsByID[m.group]; g != nil && g.obsolete == nil {
-		g.processReady()
+	g := h.groupsByID[m.group]
+	if g != nil && g.obsolete == nil && g.phase.runsRaft() {
+		g.challengeConfiguration(m.configuration)
+	}
+	if g != nil && g.obsolete == nil {
 		reply.configuration, reply.isTrusted = g.configuration, g.phase.runsRaft() && !g.mayLackCommittedChange()
 	}
 	h.outbox.addMessage(&reply)
 }
 
 func (g *group) handleWitnessReply(m *message) {
-	g.observeRecordedIndex(m.number)
-	switch w, r := &g.witnesses, g.recovery; {
-	case r != nil && m.configuration.index > r.configuration.index:
+	g.observeRecordedIndex(m.from.Node(), m.number)
+	if g.processReady(); !g.admitConfiguration(m.configuration) {
+		// One of the two replicas is obsolete, and the query or this reply ends it.
+		return
+	}
+	w, r := &g.witnesses, g.recovery
+	if m.configuration.hasMember(m.from) && !slices.Contains(w.verifiedPeers, m.from) {
+		w.verifiedPeers = append(w.verifiedPeers, m.from)
+	}
+	switch {
+	case r != nil && m.configuration.isNewerThan(r.configuration):
 		g.recovery = &recoveryState{nonce: g.host.runtime.Random(), configuration: m.configuration}
 		g.advanceRecovery()
 	case r == nil && m.configuration.index > g.getKnownConfiguration().index:
-		g.challengeConfiguration(m.configuration.index)
+		g.challengeConfiguration(m.configuration)
 	case m.isTrusted && !slices.Contains(w.answeredNodes, m.from.Node()):
 		w.answeredNodes = append(w.answeredNodes, m.from.Node())
 		if r != nil && r.isAwaitingWitnesses && !g.mustAwaitWitnesses() {
@@ -127,12 +175,11 @@ func (g *group) mustAwaitWitnesses() bool {
 	if g.lacksRecordedConfiguration() {
 		return true
 	}
-	silentNodes := g.listSilentWitnesses()
-	if len(silentNodes) == 0 || r.hasTrustedQuorum() || r.hasCommitAfterFence() {
+	if g.host.options.Topology == nil || r.hasTrustedQuorum() || r.hasCommitAfterFence() {
 		return false
 	}
-	activeNodes := slices.DeleteFunc(silentNodes, func(node platform.NodeID) bool { return !g.host.options.Topology.IsActive(node) })
-	return g.host.now < r.fenceTime+witnessTimeout || 2*len(activeNodes) > len(r.configuration.voters)-len(r.configuration.joining)
+	silentCount := len(g.selectSilentNodes(g.host.options.Topology.ListPossibleVoters(g.id)))
+	return silentCount > 0 && g.host.now < r.fenceTime+witnessTimeout || 2*silentCount > len(r.configuration.voters)-len(r.configuration.joining)
 }
 
 // listAwaitedReplicas returns the silent voters or, if the recovery waits only for witnesses, an ID on each silent witness.

@@ -28,6 +28,10 @@ type Agent struct {
 	hasReachedLeader atomic.Bool
 	// unknownPeer is the last node that has sent a message while the State lacked it, or 0.
 	unknownPeer atomic.Uint32
+	// hasHadLeaderState is set once the State has had every change that was committed at some time after the Agent's start.
+	hasHadLeaderState atomic.Bool
+	// localBranches holds the branches of this node's replica of the topology group.
+	localBranches atomic.Pointer[[]replica.Branch]
 
 	// The remaining fields belong to queue.
 	host Host
@@ -66,10 +70,10 @@ func NewAgent(options Options) *Agent {
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
-	a.cache = cacheWriter{agent: a, queue: options.Runtime.NewQueue("topology-cache"), savedVersion: state.Version}
+	a.cache = cacheWriter{agent: a, queue: options.Runtime.NewQueue("topology-cache"), saved: state}
 	a.freshness.agent, a.freshness.peerStamps = a, map[platform.NodeID]uint64{}
 	if isCacheLost {
-		a.cache.savedVersion = 0
+		a.cache.saved = State{}
 		a.freshness.setValue(FreshnessLost)
 	}
 	options.Network.Handle(platform.ServiceTopology, a.receiveFrame)
@@ -138,13 +142,17 @@ func (a *Agent) runTick() {
 	a.queue.PostAfter(a.options.Tuning.TickInterval, a.runTick)
 }
 
-// adoptState replaces the State with next if that is newer.
+// adoptState replaces the State with next if that is newer, or if the State is of an obsolete history.
 func (a *Agent) adoptState(next State) {
 	previous := a.State()
-	if next.Version <= previous.Version {
+	baseVersion := previous.Version
+	if supersedes(next, previous) {
+		a.discardState(previous, next)
+		baseVersion = 0
+	} else if next.Version <= previous.Version || supersedes(previous, next) {
 		return
 	}
-	changes := next.GetChanges(previous.Version)
+	changes := next.GetChanges(baseVersion)
 	if !a.acceptRecords(changes) {
 		return
 	}
@@ -157,7 +165,7 @@ func (a *Agent) adoptState(next State) {
 }
 
 // adoptChanges merges another node's changes, if they start within the State.
-func (a *Agent) adoptChanges(changes *meridianv1.Topology) { a.adoptState(a.State().merge(changes)) }
+func (a *Agent) adoptChanges(changes *meridianv1.Topology) { a.adoptState(a.State().adopt(changes)) }
 
 // handleCommit takes each State of this node's replica of the topology group.
 func (a *Agent) handleCommit(state State) {
@@ -217,7 +225,7 @@ func (a *Agent) sendReport() {
 }
 
 func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.TopologyMessage) bool {
-	message.Version, message.Leader = a.State().Version, uint32(a.localLeader)
+	message.Version, message.Branches, message.Leader = a.State().Version, a.State().Branches, uint32(a.localLeader)
 	message.Authoritative, message.CacheLost = a.controller != nil && a.controller.isAuthoritative(), a.GetFreshness() == FreshnessLost
 	message.Stamp, message.EchoedStamp = a.freshness.getStamp(), a.freshness.peerStamps[destination]
 	if destination == a.options.NodeID {
@@ -259,6 +267,9 @@ func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.Topolo
 	a.adoptChanges(message.Update)
 	if a.State().FindNode(uint32(source)) == nil {
 		a.unknownPeer.Store(uint32(source))
+	}
+	if !a.admitHistory(source, message) {
+		return
 	}
 	a.freshness.handleMessage(source, message)
 	switch {

@@ -31,7 +31,7 @@ func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) (_ St
 		err = fmt.Errorf("file %s belongs to formation %q, expected %q", path, found, expected)
 	}
 	if err == nil {
-		return initial.merge(cached), false
+		return initial.adopt(cached), false
 	}
 	if isLost = !errors.Is(err, os.ErrNotExist); isLost {
 		logger.Warn("ignoring the cached topology", "error", err)
@@ -44,10 +44,10 @@ func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) (_ St
 type cacheWriter struct {
 	agent *Agent
 	queue platform.Queue
-	// savedVersion is that of the file, and dueTick the earliest tick for the next write.
-	savedVersion uint64
-	dueTick      int64
-	isWriting    bool
+	// saved is the State in the file, and dueTick the earliest tick for the next write.
+	saved     State
+	dueTick   int64
+	isWriting bool
 }
 
 // handleChanges saves a revocation without delay.
@@ -60,7 +60,7 @@ func (w *cacheWriter) handleChanges(changes *meridianv1.Topology) {
 
 // hasUnsavedState is false while the cache is lost: the damaged file is the record of that for the next process.
 func (w *cacheWriter) hasUnsavedState() bool {
-	return w.agent.State().Version != w.savedVersion && w.agent.GetFreshness() != FreshnessLost
+	return w.agent.State() != w.saved && w.agent.GetFreshness() != FreshnessLost
 }
 
 func (w *cacheWriter) saveIfDue() {
@@ -74,7 +74,7 @@ func (w *cacheWriter) saveIfDue() {
 		isSaved := w.writeState(state)
 		a.queue.Post(func() {
 			if w.isWriting = false; isSaved {
-				w.savedVersion = state.Version
+				w.saved = state
 			}
 			w.saveIfDue()
 		})

@@ -62,7 +62,10 @@ func startController(agent *Agent, group replica.Group, leadership replica.Leade
 
 // isAuthoritative is false once another node has supplied a version that this replica has not committed. Unless that is
 // the pending proposal, another leader has continued the topology, and the controller must change nothing.
-func (c *controller) isAuthoritative() bool { return c.agent.State().Version <= c.state.Version }
+func (c *controller) isAuthoritative() bool {
+	known := c.agent.State()
+	return known.Version <= c.state.Version && !supersedes(known, c.state)
+}
 
 func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {
 	c.observer.recordReport(node, message.Report)
@@ -101,6 +104,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 		return
 	}
 	planner := &planner{draft: newDraft(c.state), observer: c.observer, loads: c.loads, logger: c.logger, wallTime: c.agent.options.Runtime.WallTime()}
+	c.recordBranches(planner.draft)
 	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
@@ -167,7 +171,7 @@ func (c *controller) pushChanges() {
 	}
 	changes := c.state.GetChanges(c.pushedVersion)
 	c.pushTick, c.pushedVersion = tick, c.state.Version
-	frame := encodeMessage(&meridianv1.TopologyMessage{Version: c.state.Version, Leader: uint32(c.agent.options.NodeID), Update: changes})
+	frame := encodeMessage(&meridianv1.TopologyMessage{Version: c.state.Version, Branches: c.state.Branches, Leader: uint32(c.agent.options.NodeID), Update: changes})
 	for _, node := range c.state.Nodes {
 		if id := platform.NodeID(node.Id); id != c.agent.options.NodeID && c.observer.isLive(node.Id) {
 			c.agent.options.Network.Send(id, platform.ServiceTopology, frame)

@@ -94,8 +94,10 @@ func (s imageScenario) checkImagesCompleteAQuorum(t *testing.T, shouldRebootPeer
 	_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: tokenID, Role: meridianv1.Role_ROLE_JOIN}))
 	c.check(err)
 	c.RunFor(time.Second)
-	expected := c.nodes[lastRunningID].agent.State()
 	for id := uint32(1); id <= s.imageCount; id++ {
+		// The controller keeps recording the silence of the stopped nodes, and the latest such change may be in flight.
+		c.RunUntil(func() bool { return c.nodes[id].agent.State().Version == c.nodes[lastRunningID].agent.State().Version }, 10*time.Millisecond)
+		expected := c.nodes[lastRunningID].agent.State()
 		if state := c.nodes[id].agent.State(); !state.EqualVT(expected.Topology) || !c.hasRevocation(id) || state.FindCredential(tokenID) == nil {
 			t.Fatalf("node %d has %v, expected %v with the revocation and join token %d", id, state, expected, tokenID)
 		}

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -17,24 +15,41 @@ import (
 // The images know the first imageNodeCount nodes.
 func startFormerVoters(t *testing.T, imageNodeCount int) *testCluster {
 	c := startTestCluster(t, 3, 1, 3)
-	var images []environment.Image
-	for index := 3; index <= 6; index++ {
-		if index == imageNodeCount {
-			c.RunFor(2 * time.Second)
-			for id := uint32(1); id <= 3; id++ {
-				images = append(images, c.nodes[id].Disk().SaveImage())
-			}
-		}
-		if index < 6 {
-			c.joinNode(newLocation(index, 3))
-		}
+	c.joinNodes(3, imageNodeCount)
+	images := c.saveImages()
+	c.joinNodes(imageNodeCount, 6)
+	c.replaceVoters(images)
+	return c
+}
+
+// joinNodes adds the nodes with the IDs after previousID, up to lastID.
+func (c *testCluster) joinNodes(previousID, lastID int) {
+	for index := previousID; index < lastID; index++ {
+		c.joinNode(newLocation(index, 3))
 	}
-	for id := uint32(1); id <= 3; id++ {
-		c.emptyNode(id, meridianv1.NodeState_NODE_STATE_DRAINING)
-	}
+}
+
+func (c *testCluster) killPresentVoters() {
 	for id := uint32(4); id <= 6; id++ {
 		c.nodes[id].Kill()
 	}
+}
+
+// saveImages returns images of the disks of nodes 1 to 3.
+func (c *testCluster) saveImages() (images []environment.Image) {
+	c.RunFor(2 * time.Second)
+	for id := uint32(1); id <= 3; id++ {
+		images = append(images, c.nodes[id].Disk().SaveImage())
+	}
+	return images
+}
+
+// replaceVoters drains nodes 1 to 3, stops the others, and starts the first three from images.
+func (c *testCluster) replaceVoters(images []environment.Image) {
+	for id := uint32(1); id <= 3; id++ {
+		c.emptyNode(id, meridianv1.NodeState_NODE_STATE_DRAINING)
+	}
+	c.killPresentVoters()
 	for index, image := range images {
 		node := c.nodes[uint32(index+1)]
 		node.PowerOff()
@@ -43,7 +58,6 @@ func startFormerVoters(t *testing.T, imageNodeCount int) *testCluster {
 		c.startNode(uint32(index + 1))
 	}
 	c.RunFor(10 * time.Second)
-	return c
 }
 
 func (c *testCluster) startPresentVoters() {
@@ -83,32 +97,80 @@ func TestObsoleteHistoryEndsWhenUnknownNodesStart(t *testing.T) {
 	}
 }
 
-// Versions of the topology do not name their history, so the nodes merge the changes of both.
-func TestKnownIssueObsoleteTopologyStaysInTheCaches(t *testing.T) {
-	c := startFormerVoters(t, 3)
-	for id := uint64(1); c.findAgent().State().Version <= c.nodes[6].agent.State().Version; id++ {
-		_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: id, Role: meridianv1.Role_ROLE_READER}))
-		c.check(err)
+// The obsolete topology has the higher version, or one that the present topology has too.
+func TestPresentTopologyReplacesAnObsoleteOne(t *testing.T) {
+	for _, isAhead := range []bool{false, true} {
+		c := startFormerVoters(t, 3)
+		for id := uint64(100); id == 100 || isAhead && c.findAgent().State().Version <= c.nodes[6].agent.State().Version; id++ {
+			_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: id, Role: meridianv1.Role_ROLE_READER}))
+			c.check(err)
+		}
+		c.startPresentVoters()
+		c.RunFor(5 * time.Second)
+		c.revokeCredential()
+		c.waitForRevocation(1, time.Second)
+		c.waitForLoads(30*time.Second, []uint32{0, 0, 0, 1, 1, 1}, nil)
+		c.RunFor(2 * time.Second)
+		expected := c.nodes[6].agent.State()
+		if expected.FindCredential(100) != nil {
+			t.Errorf("ahead %t: node 6 has credential 100 of the obsolete topology", isAhead)
+		}
+		for id := uint32(1); id <= 6; id++ {
+			node := c.nodes[id]
+			if groups := node.agent.host.Status().ObsoleteGroups; (len(groups) == 2) != (id <= 3) {
+				t.Errorf("ahead %t: node %d has the obsolete groups %v, expected both on nodes 1 to 3 only", isAhead, id, groups)
+			}
+			cached, _ := ReadCache(node.Disk().Files(), "/topology", node.initial, node.agent.options.Logger)
+			if !cached.EqualVT(expected.Topology) {
+				t.Errorf("ahead %t: node %d has cached %v, expected %v", isAhead, id, cached, expected)
+			}
+		}
+	}
+}
+
+// The images have nodes 4 to 6 as dead. Those return and take over all groups.
+func TestFormerVotersWaitForNodesThatTheirImagesHaveAsDead(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	c.joinNodes(3, 6)
+	c.killPresentVoters()
+	c.RunFor(3 * testDeadNodeTimeout)
+	c.waitForLoads(30*time.Second, []uint32{1, 1, 1, 0, 0, 0}, nil)
+	images := c.saveImages()
+	c.startPresentVoters()
+	c.replaceVoters(images)
+	if status := c.getStatus(); status.Available || !hasWarning(status, "waits for nodes [4 5 6]") {
+		t.Fatalf("status %v, expected an unavailable cluster that waits for nodes 4 to 6", status)
 	}
 	c.startPresentVoters()
-	c.RunFor(30 * time.Second)
-	var violation error
-	if len(c.nodes[1].agent.State().Credentials) > 0 {
-		violation = errors.New("node 1 has the credentials of the obsolete topology, 30 s after the present voters have started")
-	}
-	for id := uint32(1); id <= 6; id++ {
-		if groups := c.nodes[id].agent.host.Status().ObsoleteGroups; (len(groups) == 2) != (id <= 3) {
-			t.Errorf("node %d has the obsolete groups %v, expected both on nodes 1 to 3 only", id, groups)
-		}
-		// This is the documented workaround.
-		c.nodes[id].Kill()
-		c.check(c.nodes[id].Disk().Files().Remove("/topology"))
-	}
-	for id := uint32(1); id <= 6; id++ {
-		c.startNode(id)
-	}
 	c.waitForLoads(30*time.Second, []uint32{0, 0, 0, 1, 1, 1}, nil)
-	c.revokeCredential()
-	c.waitForRevocation(1, time.Second)
-	knownissue.ExpectFailure(t, violation)
+}
+
+// A shard asks only some nodes of this cluster. It recovers through the topology group, whose disks are the only ones that two dead nodes
+// leave to an operator.
+func TestLargeClusterRecoversFromAPowerLoss(t *testing.T) {
+	const nodeCount = maxShardWitnessCount + 4
+	for _, deadCount := range []int{1, 2} {
+		c := startTestCluster(t, nodeCount, 4, 3)
+		c.RunFor(2 * time.Second)
+		state, expectedDeadCount := c.findAgent().State(), deadCount
+		for id := uint32(1); id <= nodeCount; id++ {
+			c.nodes[id].PowerOff()
+			c.nodes[id].positions = &replica.MemoryPositionStore{}
+		}
+		for id := uint32(1); id <= nodeCount; id++ {
+			if deadCount > 0 && !state.hasReplicas(id) {
+				deadCount--
+			} else {
+				c.startNode(id)
+			}
+		}
+		c.RunFor(5 * time.Second)
+		if status := c.getStatus(); status.Available != (expectedDeadCount == 1) {
+			t.Fatalf("%d dead nodes: available %t, expected that only with one", expectedDeadCount, status.Available)
+		}
+		for _, id := range state.FindGroup(topologyGroupID).Placement {
+			c.nodes[id].agent.host.ConfirmDisk()
+		}
+		c.waitUntil(5*time.Second, func(status *meridianv1.ClusterStatus) bool { return status.Available })
+	}
 }

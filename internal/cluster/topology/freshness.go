@@ -105,6 +105,7 @@ func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridi
 	case message.CacheLost && !message.Authoritative, !t.recordAnswer(message.EchoedStamp):
 	case message.Authoritative, a.controller != nil && a.controller.isAuthoritative():
 		t.setValue(FreshnessCurrent)
+		a.hasHadLeaderState.Store(true)
 	case a.GetFreshness() < FreshnessPending:
 		t.currentTick = a.tick + peerWaitTickCount
 		t.setValue(FreshnessPending)

@@ -142,7 +142,7 @@ func (s State) sharesRack(node uint32, others []uint32) bool {
 func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 	changes := &meridianv1.Topology{
 		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime, DeletedExpireTime: s.DeletedExpireTime,
-		ActiveVersion: s.ActiveVersion, RequiredVersion: s.RequiredVersion,
+		ActiveVersion: s.ActiveVersion, RequiredVersion: s.RequiredVersion, Branches: s.Branches,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
 	}
 	if s.Policy.GetVersion() > baseVersion {
@@ -164,6 +164,7 @@ func (s State) merge(changes *meridianv1.Topology) State {
 		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion, Policy: cmp.Or(changes.Policy, s.Policy),
 		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
 		ActiveVersion: max(s.ActiveVersion, changes.ActiveVersion), RequiredVersion: max(s.RequiredVersion, changes.RequiredVersion),
+		Branches:    changes.Branches,
 		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
 		Groups:      putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
 		Credentials: deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),
@@ -213,7 +214,7 @@ type draft struct {
 }
 
 func newDraft(base State) *draft {
-	return &draft{State: base.merge(&meridianv1.Topology{Version: base.Version + 1, SlotMapVersion: base.SlotMapVersion})}
+	return &draft{State: base.merge(&meridianv1.Topology{Version: base.Version + 1, SlotMapVersion: base.SlotMapVersion, Branches: base.Branches})}
 }
 
 // putNode stores record, which must not be part of an earlier version. putGroup does likewise.

@@ -23,9 +23,16 @@ const counterFileName = "counter"
 // counterState is the state of a counterMachine: the number of entries applied, and their hash.
 type counterState struct{ count, hash uint64 }
 
+// counterChecker is told what each counterMachine does.
+type counterChecker interface {
+	checkState(m *counterMachine, previous counterState)
+	acknowledgeWrite(m *counterMachine)
+	fail(format string, arguments ...any)
+}
+
 // counterMachine is the minimal replica.Machine. Its checkpoint is one file.
 type counterMachine struct {
-	system    *replicaSystem
+	system    counterChecker
 	process   *environment.Process
 	id        replica.GroupID
 	group     replica.Group
@@ -39,9 +46,9 @@ type counterMachine struct {
 }
 
 func (m *counterMachine) Apply(index uint64, data []byte) {
-	dataHash := xxh3.Hash(data)
+	dataHash, previous := xxh3.Hash(data), m.state
 	m.state = counterState{m.state.count + 1, xxh3.HashSeed(data, m.state.hash)}
-	m.system.checkState(m)
+	m.system.checkState(m, previous)
 	if m.leadership == 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
@@ -57,18 +58,26 @@ func (r *replicaSystem) drawPlacement() []platform.NodeID {
 }
 
 func (r *replicaSystem) startNode(n *node) error {
+	return r.openHost(n, replica.HostOptions{Network: r.observeSends(n, n.Process()), OpenMachine: r.observer.observeMachines(n, r.newMachineOpener(n, r))})
+}
+
+// newMachineOpener returns the replica.OpenMachine of the running process of n.
+func (r *replicaSystem) newMachineOpener(n *node, checker counterChecker) replica.OpenMachine {
 	process := n.Process()
-	openMachine := func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
+	return func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 		state, checkpoint, err := readCounterFile(process.FS(), directory)
-		machine := &counterMachine{system: r, process: process, id: id, group: group, directory: directory, state: state}
+		machine := &counterMachine{system: checker, process: process, id: id, group: group, directory: directory, state: state}
 		r.groups[id-1].machines[n.ID()-1] = machine
 		return machine, checkpoint, err
 	}
-	host, err := replica.OpenHost(replica.HostOptions{
-		NodeID: n.ID(), Runtime: process, Network: r.observeSends(n, n.Process()), FS: process.FS(), Directory: dataDirectory,
-		OpenMachine: r.observer.observeMachines(n, openMachine), Positions: n.getPositionStore(),
-		Logger: r.logger.With("node", n.ID()), Tuning: r.tuning, LogMirror: n.checker.Mirror,
-	})
+}
+
+// openHost completes options, and starts the host of n.
+func (r *replicaSystem) openHost(n *node, options replica.HostOptions) error {
+	options.NodeID, options.Runtime, options.FS, options.Directory = n.ID(), n.Process(), n.Process().FS(), dataDirectory
+	options.Positions, options.Logger, options.Tuning, options.LogMirror = n.getPositionStore(), r.logger.With("node", n.ID()), r.tuning, n.checker.Mirror
+	n.Process().ClusterVersion().Raise(clusterversion.Latest, clusterversion.Latest)
+	host, err := replica.OpenHost(options)
 	if err != nil {
 		return err
 	}
@@ -197,7 +206,7 @@ func (r *replicaSystem) acknowledgeWrite(m *counterMachine) {
 }
 
 // checkState checks that the machine has the state that every replica had after as many entries.
-func (r *replicaSystem) checkState(m *counterMachine) {
+func (r *replicaSystem) checkState(m *counterMachine, _ counterState) {
 	switch group := r.groups[m.id-1]; {
 	case !m.process.IsAlive():
 	case m.state.count == uint64(len(group.hashes)):

@@ -8,7 +8,7 @@ package simulator
 import "testing"
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
-var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
+var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30, TargetFork: 40}
 
 // requiredCounts names what the quick seeds must reach, so that they cannot pass by doing nothing.
 var requiredCounts = map[Target][]string{
@@ -18,6 +18,10 @@ var requiredCounts = map[Target][]string{
 		"joint configuration of 2 and 3 voters", "joint configuration of 3 and 2 voters", "joint configuration of 3 and 3 voters",
 		"joint configuration of 4 and 5 voters", "joint configuration of 5 and 4 voters", "joint configuration of 5 and 5 voters",
 		"joint configuration of 3 and 4 voters", "joint configuration of 5 and 3 voters",
+	},
+	TargetFork: {
+		"write of an obsolete history", "former voters that know the present ones", "images after a power loss", "present voters cut off",
+		"obsolete history of 3 voters that moved beyond the present log", "obsolete history of 5 voters that moved beyond the present log",
 	},
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",

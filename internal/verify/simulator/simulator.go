@@ -27,6 +27,8 @@ const (
 	TargetReplica Target = "replica"
 	// TargetLedger is the whole core of a node, from the router to the store.
 	TargetLedger Target = "ledger"
+	// TargetFork is TargetReplica with one schedule, in which old disks of a group's former voters return.
+	TargetFork Target = "fork"
 )
 
 const (
@@ -105,7 +107,11 @@ func Run(options Options) (result Result, violation error) {
 		s.addNode(platform.NodeID(index + 1))
 	}
 	s.hasUndecidedStart = options.Target == TargetLedger && s.DrawChance(undecidedStartProbability)
+	run := s.runPhases
 	switch options.Target {
+	case TargetFork:
+		fork := newForkSystem(s)
+		s.system, run = fork, fork.runSchedule
 	case TargetReplica:
 		s.system = newReplicaSystem(s)
 	case TargetLedger:
@@ -118,7 +124,7 @@ func Run(options Options) (result Result, violation error) {
 		s.system = ledger
 		ledger.digests.drawConditions(s)
 	default:
-		return Result{}, fmt.Errorf("target %q, expected %q or %q", options.Target, TargetReplica, TargetLedger)
+		return Result{}, fmt.Errorf("target %q, expected %q, %q or %q", options.Target, TargetReplica, TargetLedger, TargetFork)
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -127,7 +133,7 @@ func Run(options Options) (result Result, violation error) {
 		result, violation = Result{s.Digest(), s.EventCount(), s.Now(), s.counts}, s.violation
 		s.releaseNodes()
 	}()
-	s.runPhases()
+	run()
 	return result, violation
 }
 

@@ -16,7 +16,7 @@ func BenchmarkLedgerSeed(b *testing.B) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, target := range []Target{TargetReplica, TargetLedger} {
+	for _, target := range []Target{TargetReplica, TargetLedger, TargetFork} {
 		t.Run(string(target), func(t *testing.T) {
 			t.Parallel()
 			digests := map[uint64]bool{}

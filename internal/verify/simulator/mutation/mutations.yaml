@@ -628,15 +628,56 @@
   original: "a.verifyScalars()"
   mutated: ""
 - name: recover-while-witnesses-are-silent
+  expected_violation: "a second history acknowledges"
+  target: fork
   test: TestFormerVotersWaitWhileTheSilentWitnessesCouldBeAMajority
   file: internal/cluster/replica/witnesses.go
-  original: "2*len(activeNodes) > len(r.configuration.voters)-len(r.configuration.joining)"
-  mutated: "len(activeNodes) < 0"
+  original: "2*silentCount > len(r.configuration.voters)-len(r.configuration.joining)"
+  mutated: "silentCount < 0"
 - name: recover-without-recorded-configuration
   test: TestFormerVotersDoNotRecoverWhileATopologyNamesANewerConfiguration
   file: internal/cluster/replica/witnesses.go
   original: "if g.lacksRecordedConfiguration() {"
   mutated: "if false {"
+- name: resume-without-a-branch
+  expected_violation: "is set aside as obsolete"
+  target: fork
+  file: internal/cluster/replica/leader.go
+  original: "g.proposeBranchIfDue()"
+  mutated: ""
+- name: checkpoint-omits-branches
+  expected_violation: "is set aside as obsolete"
+  target: fork
+  file: internal/cluster/replica/configuration.go
+  original: "if len(c.branches) > 0 {"
+  mutated: "if false {"
+- name: later-branch-wins
+  expected_violation: "is set aside as obsolete"
+  target: fork
+  file: internal/cluster/replica/branches.go
+  original: "cmp.Compare(b.Time, other.Time)"
+  mutated: "cmp.Compare(other.Time, b.Time)"
+- name: only-clocks-rank-branches
+  expected_violation: "is set aside as obsolete"
+  target: fork
+  file: internal/cluster/replica/branches.go
+  original: "cmp.Compare(other.ConfigurationIndex, b.ConfigurationIndex), "
+  mutated: ""
+- name: vote-for-another-history
+  test: TestObsoleteVoterElectsNoPresentVoter
+  file: internal/cluster/replica/obsolete.go
+  original: "if isUnknown && !slices.Contains(g.witnesses.verifiedPeers, m.from) {"
+  mutated: "if false {"
+- name: merge-an-obsolete-topology
+  test: TestPresentTopologyReplacesAnObsoleteOne
+  file: internal/cluster/topology/controller.go
+  original: "c.recordBranches(planner.draft)"
+  mutated: ""
+- name: dead-nodes-cannot-be-voters
+  test: TestFormerVotersWaitForNodesThatTheirImagesHaveAsDead
+  file: internal/cluster/topology/witnesses.go
+  original: "NODE_STATE_REMOVED && !hasHadLeaderState {"
+  mutated: "NODE_STATE_REMOVED && !hasHadLeaderState && node.SilenceMs == 0 {"
 - name: obsolete-leader-goes-on
   test: TestObsoleteHistoryEndsAtFirstContact
   file: internal/cluster/replica/loop.go
