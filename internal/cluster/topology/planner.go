@@ -28,6 +28,7 @@ func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
 	p.planUpgrade()
 	p.finishSplit()
+	p.recordSlowNodes()
 	for _, group := range p.Groups {
 		p.recordMembers(group)
 	}

@@ -154,9 +154,9 @@ func (r *reconciler) removeIfOrphaned(record *meridianv1.GroupRecord, local *loc
 func (r *reconciler) isTransferDue(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) bool {
 	preferred := platform.NodeID(record.Placement[0])
 	isTransferable := group.State == replica.StateLeader && group.Group != replica.TopologyGroupID && preferred != r.agent.options.NodeID &&
-		slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
-			return member.Replica.Node() == preferred && !member.IsLearner && member.IsCaughtUp
-		})
+		!r.agent.evacuation.isSlow(preferred) && slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
+		return member.Replica.Node() == preferred && !member.IsLearner && member.IsCaughtUp
+	})
 	if local.transferableTickCount++; !isTransferable {
 		local.transferableTickCount = 0
 	}
