@@ -70,6 +70,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Overload and partial failures
 
+- [Clients follow the cluster](client-steering.md)
 - [One admission controller](admission.md)
 - [One tree of reservations](reservation-tree.md)
 - [Throughput and latency at saturation](saturation.md)

@@ -45,3 +45,14 @@ No run had an unknown outcome or a lost session, and none of the frozen instance
 | `rolling-restart`, 60 s | d45fcb4 | Worst window 24, 22 and 25; no election, lost session or unanswered call |
 | `peak --with-notifications`, 30 s | 1b7c314 | Notification p99 71 in each of three runs, with no gap; worst window of the actions 15, 15 and 14 |
 | `market-crash --with-notifications`, 40 s, one run | e41fdf8 | Notification p99 71, with no gap; worst window of the actions 18 |
+
+## On the released commit
+
+Three alternating runs each, 6d71639 against 3ff4562:
+
+| measure | 6d71639 | 3ff4562 |
+|---|---|---|
+| `rack-loss`: reclaim, s | 1.4, 1.2, 1.4 | 1.3, 1.7, 1.2 |
+| `rack-loss`: worst window, ms | 105, 96, 84 | 113, 114, 175 |
+
+`peak` on 3ff4562 took 151, 150 and 146 µs an action without notifications, and 158, 156 and 151 with them, at a notification p99 of 71 to 72 ms.
