@@ -11,7 +11,6 @@ type changeDigest struct {
 	hashSum uint64
 	// openRows lists the rows of the change in progress. Those that it has deleted again have no bit in rowBits.open.
 	openRows []openRow
-	value    []byte
 }
 
 type openRow struct {
@@ -32,8 +31,10 @@ func (d *changeDigest) sealChange(b *book) {
 		t := row.tracker
 		if word, bit := &t.words.getElements()[row.index/64], uint64(1)<<(row.index%64); word.open&bit != 0 {
 			word.open &^= bit
-			hash := d.hashRow(t, row.index)
-			t.checksums.setLength(b.market.memory, max(int(t.checksums.length), int(row.index)+1))
+			hash := t.hashRow(row.index)
+			if int(row.index) >= int(t.checksums.length) {
+				t.checksums.setLength(b.market.memory, int(row.index)+1)
+			}
 			t.checksums.getElements()[row.index] = uint16(hash)
 			d.hashSum += hash
 		}
@@ -60,20 +61,46 @@ func (b *book) hashHeader() uint64 {
 	return digest.HashPair(hash, (digest.ConvertFlag(b.isHalted)<<1|digest.ConvertFlag(b.isChecked))<<32|uint64(b.commodity))
 }
 
-// hashRow is faster for an order than the hash of its encoding.
-func (d *changeDigest) hashRow(t *rowTracker, index uint32) uint64 {
-	if t.kind != orderRow {
-		var sequence uint64
-		sequence, d.value = t.book.encodeRow(d.value[:0], t.kind, index)
-		return digest.HashBytes(sequence, d.value)
+// hashRow hashes what encodeRow writes for the record at index, and is faster.
+func (t *rowTracker) hashRow(index uint32) uint64 {
+	switch t.kind {
+	case orderRow:
+		return t.book.hashOrder(index)
+	case reportRow:
+		return t.book.hashReport(index)
+	default:
+		return t.book.hashPayable(index)
 	}
-	terms := t.book.getTerms(index)
+}
+
+func (b *book) hashOrder(index uint32) uint64 {
+	terms := b.getTerms(index)
 	hash := digest.HashPair(terms.id, terms.account) + digest.HashPair(uint64(terms.price), uint64(terms.quantity)) +
 		digest.HashPair(uint64(terms.expireTime), uint64(terms.side)<<32|uint64(terms.prepaidFee))
 	if terms.details != nil {
 		hash += digest.HashBytes(terms.details.container, terms.details.metadata)
 	}
-	return digest.HashPair(hash, t.book.orders.at(index).sequence)
+	return digest.HashPair(hash, b.orders.at(index).sequence)
+}
+
+func (b *book) hashReport(index uint32) uint64 {
+	r := b.reports.at(index)
+	hash := digest.HashPair(digest.HashPair(r.OrderID, b.traders.at(r.trader).account), digest.HashPair(uint64(r.Price), uint64(r.Quantity))) +
+		digest.HashPair(digest.HashPair(uint64(r.Fee), uint64(r.RemainingQuantity)), uint64(r.Side)<<1|digest.ConvertFlag(r.IsExpiry))
+	if metadata := b.reports.metadata[index]; len(metadata) > 0 {
+		hash = digest.HashBytes(hash, metadata)
+	}
+	return digest.HashPair(hash, r.sequence)
+}
+
+func (b *book) hashPayable(index uint32) uint64 {
+	t := b.traders.at(index)
+	hash := digest.HashPair(digest.HashPair(t.money.High, t.money.Low), digest.HashPair(t.goods.High, t.goods.Low)) +
+		digest.HashPair(t.account, uint64(t.markerCount)<<1|digest.ConvertFlag(t.isSetAside))
+	for _, owed := range b.getDeliveries(t) {
+		hash = digest.HashPair(hash+owed.container, digest.HashPair(owed.goods.High, owed.goods.Low))
+	}
+	return digest.HashPair(hash, t.sequence)
 }
 
 func (b *book) verifyHeader() {
@@ -86,7 +113,7 @@ func (b *book) verifyHeader() {
 func (t *rowTracker) writeRow(index uint32) {
 	b := t.book
 	sequence, value := b.encodeRow(b.market.checkpoint.value[:0], t.kind, index)
-	if uint16(b.market.changes.hashRow(t, index)) != t.checksums.getElements()[index] {
+	if uint16(t.hashRow(index)) != t.checksums.getElements()[index] {
 		panic(rows.MemoryDamage{Key: appendRowKey(nil, b.commodity, t.kind, sequence)})
 	}
 	b.setRow(t.kind, sequence, value)

@@ -1,7 +1,9 @@
 package market
 
 import (
+	"bytes"
 	"testing"
+	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
@@ -51,4 +53,38 @@ func TestDigestOfAChangeShowsDamageButNoRestart(t *testing.T) {
 	for name, damage := range damages {
 		requireEqual(t, "equal digest with a damaged "+name, computeDigest(func(f *fixture) { damage(f.findBook(ore)) }) == expected, false)
 	}
+}
+
+func TestRowHashChangesWithEachBitOfTheEncoding(t *testing.T) {
+	b := newTradedBook(t).findBook(ore)
+	traderIndex := b.findTrader(seller)
+	owner := b.traders.at(traderIndex)
+	reportIndex := owner.reports.first
+	b.setDeliveries(owner, []delivery{{container: 7}})
+	b.reports.metadata = map[uint32][]byte{reportIndex: {1}}
+	for _, row := range []struct {
+		tracker *rowTracker
+		index   uint32
+		memory  [][]byte
+	}{
+		{&b.payableRows, traderIndex, [][]byte{getMemory(owner), getMemory(&b.getDeliveries(owner)[0])}},
+		{&b.reports.rows, reportIndex, [][]byte{getMemory(&b.reports.at(reportIndex).OrderReport), getMemory(&owner.account), b.reports.metadata[reportIndex]}},
+	} {
+		sequence, value := b.encodeRow(nil, row.tracker.kind, row.index)
+		hash := row.tracker.hashRow(row.index)
+		for part, memory := range row.memory {
+			for offset := range memory {
+				memory[offset] ^= 1
+				changedSequence, changedValue := b.encodeRow(nil, row.tracker.kind, row.index)
+				isEqualRow, isEqualHash := changedSequence == sequence && bytes.Equal(changedValue, value), row.tracker.hashRow(row.index) == hash
+				if memory[offset] ^= 1; isEqualRow != isEqualHash {
+					t.Errorf("row kind %d, part %d, byte %d: isEqualRow is %t, but isEqualHash is %t", row.tracker.kind, part, offset, isEqualRow, isEqualHash)
+				}
+			}
+		}
+	}
+}
+
+func getMemory[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }

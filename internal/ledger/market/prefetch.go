@@ -21,6 +21,8 @@ type bookUse struct {
 	book      *book
 	// The command probably uses these records: the order that it cancels or fills, and the level at which it rests.
 	trader, order, level uint32
+	// isRepeat is true if the previous use loads the same parts of the book, apart from those of the account.
+	isRepeat bool
 }
 
 // Prefetch starts to load the resident local books of commands into the CPU cache, shortly before they are
@@ -41,15 +43,16 @@ func (m *Market) Prefetch(commands []*command.Command) {
 	}
 	for index := range m.uses {
 		if b := m.books.Get(m.uses[index].commodity); b != nil {
-			cpucache.Prefetch(b)
-			m.uses[index].book = b
+			if m.uses[index].book = b; !m.uses[index].isRepeat {
+				cpucache.Prefetch(b)
+			}
 		}
 	}
 	resident := m.uses[:0]
-	for _, use := range m.uses {
-		if use.book != nil && use.book.bookContents != nil {
+	for index := range m.uses {
+		if use := &m.uses[index]; use.book != nil && use.book.bookContents != nil {
 			use.prefetchContents()
-			resident = append(resident, use)
+			resident = append(resident, *use)
 		}
 	}
 	for index := range resident {
@@ -64,16 +67,25 @@ func (m *Market) Prefetch(commands []*command.Command) {
 }
 
 func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
+	isRepeat := false
+	if last := len(m.uses) - 1; last >= 0 {
+		previous := &m.uses[last]
+		isRepeat = previous.commodity == hashtable.ID(commodity) && previous.command.Type == c.Type && c.Type != command.TypeRead && len(c.IDs) == 0
+		// An order that follows another on its book needs its trader only if it rests, and a settlement has several operations for an account.
+		if isRepeat && (c.Type == command.TypePlaceOrder || previous.account == account) {
+			return
+		}
+	}
 	if m.config.Slots.Contains(command.BookSlot(commodity)) {
 		m.books.Prefetch(hashtable.ID(commodity))
-		m.uses = append(m.uses, bookUse{commodity: hashtable.ID(commodity), account: account, command: c})
+		m.uses = append(m.uses, bookUse{commodity: hashtable.ID(commodity), account: account, command: c, isRepeat: isRepeat})
 	}
 }
 
 func (u *bookUse) prefetchContents() {
 	if u.command.Type == command.TypeRead && u.account == 0 {
 		cpucache.Prefetch(&u.book.bookDepth)
-	} else {
+	} else if !u.isRepeat {
 		cpucache.Prefetch(u.book.bookContents)
 	}
 }
@@ -82,6 +94,9 @@ func (u *bookUse) prefetchArrays() {
 	b, c := u.book, u.command
 	if u.account != 0 {
 		cpucache.Prefetch(b.traderIndexes.getHomeSlot(u.account))
+	}
+	if u.isRepeat {
+		return
 	}
 	if c.Type == command.TypeRead {
 		b.bids.prefetchBestEntries(u.getDepth())
