@@ -16,6 +16,9 @@ import (
 const (
 	followerDelay    = 10 * time.Millisecond
 	maxFollowerDelay = 100 * time.Millisecond
+	// A follower whose batches follow each other without a gap waits streamDelay longer. That amortizes the loading of the
+	// machine's code and tables into a core's cache. A longer wait gains nothing more: see journal/follower-batches.md.
+	streamDelay = 15 * time.Millisecond
 	// batchBytes is the size at which a batch is full. A follower that holds that much is catching up.
 	batchBytes = 1 << 20
 )
@@ -24,14 +27,20 @@ const (
 type heldEntries struct {
 	batches    []*applyBatch
 	totalBytes int64
-	startTime  time.Duration
+	// startTime is when the first of batches began, and lastTime when an entry was last added.
+	startTime, lastTime time.Duration
+	// streamDelay is 0 if batches began after a gap of followerDelay.
+	streamDelay time.Duration
 }
 
 // getOpenBatch returns the batch to add entries to.
 func (e *heldEntries) getOpenBatch(now time.Duration) *applyBatch {
 	if len(e.batches) == 0 {
-		e.startTime = now
+		if e.startTime, e.streamDelay = now, 0; now-e.lastTime < followerDelay {
+			e.streamDelay = streamDelay
+		}
 	}
+	e.lastTime = now
 	if len(e.batches) == 0 || e.batches[len(e.batches)-1].totalBytes >= batchBytes {
 		e.batches = append(e.batches, &applyBatch{})
 	}
@@ -85,7 +94,7 @@ func (h *Host) findDueFollower() *applier {
 		if a == nil || len(a.held.batches) == 0 || a.isApplying() {
 			continue
 		}
-		isDue := h.now-a.held.startTime >= min(delay, maxFollowerDelay)
+		isDue := h.now-a.held.startTime >= min(delay+a.held.streamDelay, maxFollowerDelay)
 		if a.held.totalBytes >= batchBytes {
 			isDue = !isLeaderReplaying && (isLeading || g.election.isLeaderLost || catchUpCount < h.tuning.CatchUpCount)
 		}

@@ -52,3 +52,20 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAFollowerUnderLoadWaitsLonger(t *testing.T) {
+	for gap, expectedDelay := range map[time.Duration]time.Duration{time.Millisecond: followerDelay + streamDelay, followerDelay: followerDelay} {
+		a := &applier{queue: environment.New(1).AddNode(1).Start().NewQueue("apply")}
+		h := &Host{now: time.Second, groups: []*group{{lifecycle: lifecycle{phase: phaseRunning}, applier: a}}}
+		a.held.getOpenBatch(h.now)
+		a.postHeldEntries()
+		h.now += gap
+		startTime := h.now
+		for a.held.getOpenBatch(h.now); h.findDueFollower() == nil; {
+			h.now += time.Millisecond
+		}
+		if delay := h.now - startTime; delay != expectedDelay {
+			t.Errorf("after a gap of %v the batch waited %v, expected %v", gap, delay, expectedDelay)
+		}
+	}
+}
