@@ -281,6 +281,8 @@ type NodeUsage struct {
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
 	// Set while leaders, clients and relayed frames avoid the node, because it is or was much slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// For the last second, the node has been caught up, has heard from most of its peers, and has not been much slower than they.
+	MatchesPeers bool `protobuf:"varint,81,opt,name=matches_peers,json=matchesPeers,proto3" json:"matches_peers,omitempty"`
 	// The cores that the process may use, and how many of them it kept busy in the last second or less.
 	CoreCount     uint32  `protobuf:"varint,70,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	BusyCores     float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
@@ -533,6 +535,13 @@ func (x *NodeUsage) GetSlowness() *Slowness {
 		return x.Slowness
 	}
 	return nil
+}
+
+func (x *NodeUsage) GetMatchesPeers() bool {
+	if x != nil {
+		return x.MatchesPeers
+	}
+	return false
 }
 
 func (x *NodeUsage) GetCoreCount() uint32 {
@@ -2690,8 +2699,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xf2\n" +
-	"\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x97\v\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2727,7 +2735,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
 	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x121\n" +
-	"\bslowness\x18P \x01(\v2\x15.meridian.v1.SlownessR\bslowness\x12\x1d\n" +
+	"\bslowness\x18P \x01(\v2\x15.meridian.v1.SlownessR\bslowness\x12#\n" +
+	"\rmatches_peers\x18Q \x01(\bR\fmatchesPeers\x12\x1d\n" +
 	"\n" +
 	"core_count\x18F \x01(\rR\tcoreCount\x12\x1d\n" +
 	"\n" +

@@ -92,6 +92,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.ArchiveError = m.ArchiveError
 	r.DamagedStatesTotal = m.DamagedStatesTotal
 	r.Slowness = m.Slowness.CloneVT()
+	r.MatchesPeers = m.MatchesPeers
 	r.CoreCount = m.CoreCount
 	r.BusyCores = m.BusyCores
 	if rhs := m.LatencyCounts; rhs != nil {
@@ -1002,6 +1003,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if !this.Slowness.EqualVT(that.Slowness) {
+		return false
+	}
+	if this.MatchesPeers != that.MatchesPeers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2331,6 +2335,18 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MatchesPeers {
+		i--
+		if m.MatchesPeers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Slowness != nil {
 		size, err := m.Slowness.MarshalToSizedBufferVT(dAtA[:i])
@@ -4820,6 +4836,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 		l = m.Slowness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MatchesPeers {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6900,6 +6919,26 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchesPeers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchesPeers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,9 @@ const (
 	slowEvidence      = 6 * windowDuration
 	maxWindowEvidence = 2 * windowDuration
 
+	// minMatchTime is how long a node that has started or come back must be normal before it gets leaders.
+	minMatchTime = 10 * windowDuration
+
 	// A slow node returns after it has been normal for minHoldTime. That grows by holdFactor, up to maxHoldTime, each time that it
 	// becomes slow again within flapWindow of its return: a node that lacks CPU can look normal without leaders and clients.
 	minHoldTime = 100 * windowDuration
@@ -25,14 +28,15 @@ const (
 	maxHoldTime = holdFactor * holdFactor * holdFactor * minHoldTime
 	flapWindow  = 12 * minHoldTime
 
-	// A delay is abnormal if it is above outlierFactor times that of a peer, and exceeds it by the signal's minExcess.
-	outlierFactor = 4
 	// baselineDriftDivisor divides the elapsed time to give the rise of a link's baseline. A lasting change of a route by 50 ms
 	// thus becomes the new distance within 9 minutes.
 	baselineDriftDivisor = 10_000
 )
 
-// minExcess is higher for ApplyDelay because followers apply in batches.
+// A delay is abnormal if it is above outlierFactors times that of a peer, and exceeds it by minExcess. SyncTime is an average, so
+// it varies less than the others. ApplyDelay varies most, because followers apply in batches.
+var outlierFactors = [SignalCount]time.Duration{SchedulingDelay: 4, SyncTime: 3, ApplyDelay: 4, RoundTripDelay: 4}
+
 var minExcess = Delays{
 	SchedulingDelay: windowDuration / 10, SyncTime: windowDuration * 3 / 20, ApplyDelay: windowDuration / 2, RoundTripDelay: windowDuration / 5,
 }

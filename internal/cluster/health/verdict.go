@@ -29,6 +29,8 @@ type Outlier struct {
 type Verdict struct {
 	State State
 	Cause Outlier
+	// MatchesPeers is set in StateNormal after minMatchTime in which most peers reported and no window was abnormal.
+	MatchesPeers bool
 }
 
 // IsSlow reports whether leaders, clients and relayed frames should avoid the node.
@@ -42,15 +44,28 @@ type peerView struct {
 	delays    Delays
 }
 
-// findOutlier returns the first signal in which a strict majority of peers is far better than own. A peer that is silent or slow
-// could take no work, so it is not better. At most half of the nodes can therefore be outliers, and none if all are equally busy.
+// isUsable reports whether the peer could take work from a slow node.
+func (p peerView) isUsable() bool { return p.hasReport && p.state != StateSlow }
+
+func hasUsableMajority(peers []peerView) bool {
+	usableCount := 0
+	for _, peer := range peers {
+		if peer.isUsable() {
+			usableCount++
+		}
+	}
+	return 2*usableCount > len(peers)
+}
+
+// findOutlier returns the first signal in which a strict majority of peers is usable and far better than own.
+// At most half of the nodes can therefore be outliers, and none if all are equally busy.
 func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
 	majorityCount := len(peers)/2 + 1
 	var delays []time.Duration
 	for signal := range Signal(SignalCount) {
 		delays = delays[:0]
 		for _, peer := range peers {
-			if peer.hasReport && peer.state != StateSlow {
+			if peer.isUsable() {
 				delays = append(delays, peer.delays[signal])
 			}
 		}
@@ -58,7 +73,7 @@ func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
 			break
 		}
 		slices.Sort(delays)
-		if peerDelay := delays[majorityCount-1]; own[signal] > max(outlierFactor*peerDelay, peerDelay+minExcess[signal]) {
+		if peerDelay := delays[majorityCount-1]; own[signal] > max(outlierFactors[signal]*peerDelay, peerDelay+minExcess[signal]) {
 			return Outlier{signal, own[signal], peerDelay}, true
 		}
 	}
@@ -71,6 +86,8 @@ type judge struct {
 	evidence time.Duration
 	// normalTime is how long a slow node has been normal, of the holdTime that it needs.
 	normalTime, holdTime time.Duration
+	// matchTime is the time that minMatchTime bounds.
+	matchTime time.Duration
 	// flapTime is what remains of flapWindow.
 	flapTime time.Duration
 }
@@ -84,14 +101,18 @@ func (j *judge) addWindow(duration time.Duration, own Delays, peers []peerView) 
 	} else {
 		j.evidence = max(j.evidence-weight, 0)
 	}
+	if j.matchTime += weight; isOutlier || !hasUsableMajority(peers) {
+		j.matchTime = 0
+	}
 	switch {
 	case j.verdict.State == StateNormal:
+		j.verdict.MatchesPeers = j.matchTime >= minMatchTime
 		j.flapTime = max(j.flapTime-duration, 0)
 		if j.evidence == slowEvidence {
 			j.startHold(outlier)
 		}
 	case isOutlier && j.evidence > slowEvidence/2:
-		j.verdict, j.normalTime = Verdict{StateSlow, outlier}, 0
+		j.verdict, j.normalTime = Verdict{State: StateSlow, Cause: outlier}, 0
 	default:
 		j.continueHold(weight, peers)
 	}
@@ -101,20 +122,14 @@ func (j *judge) startHold(cause Outlier) {
 	if j.holdTime = min(holdFactor*j.holdTime, maxHoldTime); j.flapTime == 0 {
 		j.holdTime = minHoldTime
 	}
-	j.verdict, j.normalTime = Verdict{StateSlow, cause}, 0
+	j.verdict, j.normalTime = Verdict{State: StateSlow, Cause: cause}, 0
 }
 
 func (j *judge) continueHold(duration time.Duration, peers []peerView) {
 	if j.normalTime += duration; j.normalTime < minHoldTime {
 		return
 	}
-	unusableCount := 0
-	for _, peer := range peers {
-		if !peer.hasReport || peer.state == StateSlow {
-			unusableCount++
-		}
-	}
-	if j.verdict.State = StateProbation; j.normalTime >= j.holdTime || 2*unusableCount >= len(peers) {
+	if j.verdict.State = StateProbation; j.normalTime >= j.holdTime || !hasUsableMajority(peers) {
 		j.verdict, j.flapTime = Verdict{}, flapWindow
 	}
 }

@@ -34,7 +34,7 @@ func TestOutlierNeedsMajorityOfFarBetterPeers(t *testing.T) {
 		{"two of three", 30 * ms, newPeers(SyncTime, ms, 30*ms), false},
 		{"three of six", 30 * ms, newPeers(SyncTime, ms, 30*ms, ms, 30*ms, ms), true},
 		{"four of six", 30 * ms, newPeers(SyncTime, ms, 30*ms, 30*ms, 30*ms, ms), false},
-		{"all are slow", 390 * ms, newPeers(SyncTime, 100*ms, 100*ms), false},
+		{"all are slow", 290 * ms, newPeers(SyncTime, 100*ms, 100*ms), false},
 		{"high ratio of short delays", 10 * ms, newPeers(SyncTime, ms/10, ms/10), false},
 		{"no peer", time.Second, nil, false},
 		{"silent peer", 30 * ms, []peerView{fast, {}}, false},
@@ -97,6 +97,26 @@ func TestHoldGrowsWithEachRelapse(t *testing.T) {
 	relapse()
 	if expected := []time.Duration{10 * time.Second, 40 * time.Second, 160 * time.Second, maxHoldTime, maxHoldTime, 10 * time.Second}; !slices.Equal(holdTimes, expected) {
 		t.Errorf("the hold times are %v, expected %v", holdTimes, expected)
+	}
+}
+
+func TestNodeMatchesPeersAfterOneNormalSecondAmongThem(t *testing.T) {
+	var j judge
+	for _, interrupt := range []func(){
+		func() {},
+		func() { j.addWindow(windowDuration, slowDelays, fastPeers) },
+		func() { j.addWindow(windowDuration, Delays{}, make([]peerView, 2)) },
+	} {
+		interrupt()
+		for elapsed := time.Duration(0); elapsed < minMatchTime; elapsed += windowDuration {
+			if j.verdict.MatchesPeers {
+				t.Fatalf("the node matches its peers after %v, expected %v", elapsed, minMatchTime)
+			}
+			j.addWindow(windowDuration, Delays{}, fastPeers)
+		}
+		if !j.verdict.MatchesPeers {
+			t.Fatalf("the node does not match its peers after %v", minMatchTime)
+		}
 	}
 }
 

@@ -147,21 +147,6 @@ func TestPreferredReplicaLeadsAtOnceAfterARestartOfAllNodes(t *testing.T) {
 	}
 }
 
-func TestLeaderWithASlowDiskTransfers(t *testing.T) {
-	for _, syncLatency := range []time.Duration{120 * time.Millisecond, 200 * time.Millisecond} {
-		c := newTestCluster(t, 1, 3, 3)
-		leader := c.nodes[0]
-		leader.Disk().SyncLatency = syncLatency
-		for endTime := c.Now() + 1200*time.Millisecond; findLeader(c.nodes[1:]) == nil; c.RunFor(10 * time.Millisecond) {
-			if c.Now() > endTime {
-				t.Fatalf("node 1 still leads with a sync latency of %v", syncLatency)
-			}
-			leader.machines[testGroup].group.Propose(leader.getLeadership(), []byte(c.Now().String()))
-		}
-		c.writeValues(3)
-	}
-}
-
 func TestLeadershipTransfer(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	c.nodes[0].host.TransferLeadership(testGroup, 3)

@@ -14,11 +14,6 @@ const (
 	applyStallTimeout = 3 * time.Second
 	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished.
 	replayTimeout = time.Second
-	// A leader's disk is slow once, for slowDiskTimeout in all, entries that its followers have committed have waited
-	// for a write older than slowWriteAge. That total decays at 1/slowDiskDecayDivisor of the rate at which it grows.
-	slowWriteAge         = 50 * time.Millisecond
-	slowDiskTimeout      = 400 * time.Millisecond
-	slowDiskDecayDivisor = 4
 )
 
 // leaderState is the state of a replica that leads.
@@ -46,9 +41,7 @@ type leaderState struct {
 	stallAge     time.Duration
 	// replayAge is the time that replayTimeout limits.
 	replayAge time.Duration
-	// slowDiskAge is the total that slowDiskTimeout limits.
-	slowDiskAge time.Duration
-	digests     digestTally
+	digests   digestTally
 }
 
 func (g *group) startLeading() {
@@ -121,7 +114,6 @@ func (g *group) tickLeader(elapsed time.Duration) {
 	if l := &g.leading; !l.isTransferring {
 		g.transferIfStalled(elapsed)
 		g.transferIfReplaying(elapsed)
-		g.transferIfDiskIsSlow(elapsed)
 	} else if l.transferAge += elapsed; l.transferAge > l.transferTimeout {
 		g.abortTransfer()
 	}
@@ -196,31 +188,6 @@ func (g *group) transferIfReplaying(elapsed time.Duration) {
 	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout {
 		g.logger.Warn("leader is still replaying its log", "applied_index", g.getAppliedIndex(), "commit_index", g.hardState.commit)
 		l.replayAge = 0
-		g.startTransfer(target)
-	}
-}
-
-// transferIfDiskIsSlow gives up the leadership if the followers keep committing long before the local disk has
-// the entries. The leader applies only those that it has, so every call would wait for its disk.
-func (g *group) transferIfDiskIsSlow(elapsed time.Duration) {
-	l := &g.leading
-	if g.hardState.commit <= g.log.getLastIndex() || g.host.writes.getOldestAge(g.host.now) < slowWriteAge {
-		l.slowDiskAge = max(0, l.slowDiskAge-elapsed/slowDiskDecayDivisor)
-		return
-	}
-	if l.slowDiskAge += elapsed; l.slowDiskAge < slowDiskTimeout || l.isTransferring {
-		return
-	}
-	var target ID
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		m := g.getMember(ID(id))
-		if m != nil && m.isCaughtUp() && !m.isDamaged() && !progress.IsLearner && progress.Match >= g.hardState.commit && g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
-			target = m.id
-		}
-	})
-	if target != 0 {
-		g.logger.Warn("leader's disk is slow", "sync_latency", g.host.writes.averageLatency)
-		l.slowDiskAge = 0
 		g.startTransfer(target)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/health"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
@@ -25,6 +26,8 @@ type testCluster struct {
 	*environment.Environment
 	t     testing.TB
 	nodes map[uint32]*testNode
+	// hasHealthTables gives each process that starts from now on a health.Table.
+	hasHealthTables bool
 	// splitMetadata is from the latest proposal of a split.
 	splitMetadata []byte
 }
@@ -136,10 +139,17 @@ func (c *testCluster) startNode(id uint32) {
 	process := node.Start()
 	node.traffic = newTraffic()
 	network := countingNetwork{process, &node.traffic}
+	var table *health.Table
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
 		Incarnation: node.incarnation, HasLossyLinks: func() bool { return node.hasLossyLinks },
-		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
+		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil },
+		OnChange: func(state State, changes *meridianv1.Topology) {
+			if checkRacks(c.t, state, changes.Groups); table != nil {
+				table.SetPeers(state.ListShardPeers(node.ID()))
+				table.SetRecordedSlowNodes(state.ListSlowNodes())
+			}
+		},
 		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
@@ -162,6 +172,9 @@ func (c *testCluster) startNode(id uint32) {
 	})
 	if err != nil {
 		c.t.Fatal(err)
+	}
+	if c.hasHealthTables {
+		table = startHealthTable(process, agent, host)
 	}
 	agent.Start(host)
 	node.agent, node.incarnation = agent, 0

@@ -138,7 +138,7 @@ func TestDrainActivateAndRemove(t *testing.T) {
 }
 
 func TestLeadersLeaveASlowDisk(t *testing.T) {
-	c := startTestCluster(t, 3, 6, 3)
+	c := startClusterWithHealthTables(t, 3, 6)
 	c.nodes[2].Disk().SyncLatency = 100 * time.Millisecond
 	// Each credential is a write to every node's log.
 	for id := range uint64(100) {
@@ -154,7 +154,8 @@ func TestLeadersLeaveASlowDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	c.waitForLoads(10*time.Second, repeatCount(6, 3), repeatCount(2, 3))
+	// The verdict holds for 10 s, whatever the settle time is.
+	c.waitForLoads(17*time.Second, repeatCount(6, 3), repeatCount(2, 3))
 }
 
 func newCredentialRequest(id uint64, revoked bool) *meridianv1.TopologyRequest {

@@ -12,13 +12,13 @@ const (
 	// A node is down after missedReportCount report intervals and downTickCount ticks without a report.
 	missedReportCount = 3
 	downTickCount     = 10
-	// A disk is slow once its sync time has been above minSlowSyncLatency, and slowSyncFactor times the
-	// median of the live nodes that hold a shard, for slowTickCount ticks.
-	minSlowSyncLatency = 20 * time.Millisecond
-	slowSyncFactor     = 4
-	slowTickCount      = 20
-	// minTransferSyncLatency is the sync time from which a leader transfers to a faster follower by itself.
-	minTransferSyncLatency = 50 * time.Millisecond
+	// A disk is slower than another if its sync time is above minSlowerSyncTime, and above the other's by minSyncTimeExcess.
+	minSlowerSyncTime = 50 * time.Millisecond
+	minSyncTimeExcess = 20 * time.Millisecond
+	// A node that returns, and has not done so within flapWindowFactor times Tuning.SettleTime, is healthy once it matches its peers.
+	// That counts only from 1/earlyReturnDivisor of SettleTime, because its first reports may describe the time before it left.
+	flapWindowFactor   = 6
+	earlyReturnDivisor = 10
 )
 
 // observer turns the nodes' reports into the controller's judgements. Times are in the Agent's ticks,
@@ -37,10 +37,10 @@ type observedNode struct {
 	report     *meridianv1.NodeReport
 	reportTick int64
 	isLive     bool
-	// settledTick is when the node, which has come back or been slow, may be given work again.
+	// settledTick is when the node, which has come back or had a fault, may be given work again.
 	settledTick int64
-	// slowTickCount counts the consecutive ticks in which its disk was slow.
-	slowTickCount int
+	// earlyTick, unless it is 0, is when NodeUsage.matches_peers begins to settle it sooner. flapEndTick ends the window after its last return.
+	earlyTick, flapEndTick int64
 }
 
 func newObserver(tuning Tuning, tick int64) *observer {
@@ -58,7 +58,10 @@ func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
 	}
 	hasReturned := node.report != nil && (!node.isLive || node.report.Incarnation != report.Incarnation)
 	// A node that this controller has not heard from has also returned, unless it is new.
-	if hasReturned || report.Stopping || node.report == nil && o.hasWarmedUp() && hasShardReplica(report) {
+	if hasReturned || node.report == nil && o.hasWarmedUp() && hasShardReplica(report) {
+		o.recordReturn(node)
+	}
+	if report.Stopping {
 		o.unsettleNode(node)
 	}
 	node.report, node.reportTick, node.isLive = report, o.tick, true
@@ -75,39 +78,36 @@ func (o *observer) recordDisconnect(id uint32) {
 }
 
 func (o *observer) unsettleNode(node *observedNode) {
-	node.settledTick = o.tick + o.tuning.countTicks(o.tuning.SettleTime)
+	node.settledTick, node.earlyTick = o.tick+o.tuning.countTicks(o.tuning.SettleTime), 0
+}
+
+// recordReturn lets only the timer settle a node that returns repeatedly. Its own process cannot know that it does.
+func (o *observer) recordReturn(node *observedNode) {
+	if o.unsettleNode(node); o.tick >= node.flapEndTick {
+		node.earlyTick = o.tick + o.tuning.countTicks(o.tuning.SettleTime/earlyReturnDivisor)
+	}
+	node.flapEndTick = o.tick + o.tuning.countTicks(flapWindowFactor*o.tuning.SettleTime)
 }
 
 func (o *observer) advance(tick, reportTickCount int64) {
 	o.tick, o.silenceTickCount = tick, missedReportCount*reportTickCount+downTickCount
-	var latencies []uint64
 	for _, node := range o.nodes {
-		// A node without a shard writes almost nothing, so it reports about 0 whatever its disk is.
-		if node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount; node.isLive && hasShardReplica(node.report) {
-			latencies = append(latencies, node.report.Usage.GetSyncLatencyUs())
-		}
-	}
-	threshold := uint64(minSlowSyncLatency.Microseconds())
-	if slices.Sort(latencies); len(latencies) > 0 {
-		threshold = max(threshold, slowSyncFactor*latencies[(len(latencies)-1)/2])
-	}
-	for _, node := range o.nodes {
-		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold {
-			node.slowTickCount = 0
-		}
-		if node.slowTickCount >= slowTickCount || node.report.Usage.GetDiskFull() || node.report.Usage.GetHasLossyLinks() {
+		node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount
+		if usage := node.report.Usage; isDiskUnwritable(node.report) || usage.GetHasLossyLinks() {
 			o.unsettleNode(node)
+		} else if node.earlyTick != 0 && tick >= node.earlyTick && usage.GetMatchesPeers() {
+			node.settledTick, node.earlyTick = tick, 0
 		}
 	}
 }
 
-// hasSlowerDisk reports whether node would pass a leadership back to other because of its sync time. That does not need a
-// disk that is slow by the median.
+// hasSlowerDisk reports whether node syncs so much later than other that, as a leader, it could stall and pass the
+// leadership back. That needs no verdict on node.
 func (o *observer) hasSlowerDisk(node, other uint32) bool {
 	getLatency := func(id uint32) time.Duration {
 		return time.Duration(o.getReport(id).GetUsage().GetSyncLatencyUs()) * time.Microsecond
 	}
-	return getLatency(node) > max(minTransferSyncLatency, getLatency(other)+minSlowSyncLatency)
+	return getLatency(node) > max(minSlowerSyncTime, getLatency(other)+minSyncTimeExcess)
 }
 
 // hasWarmedUp reports whether every live node has had time to report to this controller.
@@ -155,7 +155,7 @@ func (o *observer) isDead(id uint32) bool {
 	return o.isDown(id) && o.getSilence(id) >= o.tuning.DeadNodeTimeout
 }
 
-// isHealthy reports whether the node is live and not slow, and has not recently been down, lost packets or had a slow or full disk.
+// isHealthy reports whether the node is live and not slow, and has not recently been down, lost packets or had a full or hung disk.
 func (o *observer) isHealthy(id uint32) bool {
 	return o.isLive(id) && o.tick >= o.nodes[id].settledTick && o.nodes[id].report.Usage.GetSlowness() == nil
 }

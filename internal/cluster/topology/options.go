@@ -71,8 +71,8 @@ type Tuning struct {
 	TickInterval time.Duration
 	// DeadNodeTimeout is how long a node may be silent before its replicas are rebuilt on other nodes.
 	DeadNodeTimeout time.Duration
-	// SettleTime is how long a node must have been back, or its disk fast again, before it is given
-	// leaders or replicas. The times over which loads are averaged derive from it. The default is 10 s.
+	// SettleTime is how long a node must have been back, or free of a fault, before it is given leaders or replicas, unless
+	// it matches its peers sooner. The times over which loads are averaged derive from it. The default is 10 s.
 	SettleTime time.Duration
 }
 

@@ -27,7 +27,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	if status.FileStallTime >= hungDiskTimeout {
 		report.Usage.SyncLatencyUs = uint64(max(status.SyncLatency, status.FileStallTime).Microseconds())
 	}
-	report.Usage.Slowness = a.GetSlowness()
+	a.evacuation.addVerdict(report.Usage)
 	report.Usage.HasLossyLinks = a.options.HasLossyLinks != nil && a.options.HasLossyLinks()
 	for _, group := range status.ObsoleteGroups {
 		report.Usage.ObsoleteGroups = append(report.Usage.ObsoleteGroups, uint32(group))

@@ -3,7 +3,6 @@ package topology
 import (
 	"slices"
 	"testing"
-	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -14,30 +13,7 @@ func (p *planner) setPreferredLeader(shard, node uint32) {
 	nodes[0], nodes[index] = nodes[index], nodes[0]
 }
 
-func TestNodesWithoutShardsDoNotLowerTheMedianSyncLatency(t *testing.T) {
-	o := newObserver(Tuning{TickInterval: 100 * time.Millisecond, SettleTime: testSettleTime}, 0)
-	shard, topology := []*meridianv1.ReplicaReport{{Group: 1}}, []*meridianv1.ReplicaReport{{Group: topologyGroupID}}
-	reports := []*meridianv1.NodeReport{
-		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 200_000}},
-		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 30_000}},
-		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 30_000}},
-		{Replicas: topology, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 4_000}},
-		{Replicas: topology}, {Replicas: topology}, {},
-	}
-	for tick := range int64(2 * slowTickCount) {
-		for index, report := range reports {
-			o.recordReport(uint32(index+1), report)
-		}
-		o.advance(tick, 1)
-	}
-	for index := range reports {
-		if isHealthy, expected := o.isHealthy(uint32(index+1)), index > 0; isHealthy != expected {
-			t.Errorf("isHealthy(%d) is %v, expected %v", index+1, isHealthy, expected)
-		}
-	}
-}
-
-// The disk of node 1 is within slowSyncFactor of the median, but slow enough for its replica to give up the leadership.
+// The disk of node 1 is far slower than that of the leader, although the node has no verdict.
 func TestLeadershipDoesNotReturnToASlowerDisk(t *testing.T) {
 	p := newTestPlanner(t, 3, 3, 3, 3)
 	p.plan()
@@ -60,7 +36,7 @@ func TestLeadershipDoesNotReturnToASlowerDisk(t *testing.T) {
 	}
 }
 
-// The nodes of the other shard set the median, so all replicas of the first count as slow.
+// No replica of the first shard is on a healthy node.
 func TestLeadershipDoesNotReturnToTheSlowestOfSlowDisks(t *testing.T) {
 	for _, isLeaderDiskFull := range []bool{false, true} {
 		p := newTestPlanner(t, 6, 6, 2, 3)

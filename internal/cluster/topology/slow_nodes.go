@@ -34,17 +34,15 @@ type evacuation struct {
 // It must precede Start.
 func (a *Agent) FollowHealth(table Health) { a.evacuation.health = table }
 
-// GetSlowness returns why this node is slow, or nil if it is not. It may be called from any goroutine.
-func (a *Agent) GetSlowness() *meridianv1.Slowness {
-	if a.evacuation.health == nil {
-		return nil
+func (e *evacuation) addVerdict(usage *meridianv1.NodeUsage) {
+	if e.health == nil {
+		return
 	}
-	verdict := a.evacuation.health.GetVerdict()
-	if !verdict.IsSlow() {
-		return nil
+	verdict := e.health.GetVerdict()
+	if cause := verdict.Cause; verdict.IsSlow() {
+		usage.Slowness = &meridianv1.Slowness{Signal: cause.Signal.String(), DelayUs: uint64(cause.Delay.Microseconds()), PeerDelayUs: uint64(cause.PeerDelay.Microseconds())}
 	}
-	cause := verdict.Cause
-	return &meridianv1.Slowness{Signal: cause.Signal.String(), DelayUs: uint64(cause.Delay.Microseconds()), PeerDelayUs: uint64(cause.PeerDelay.Microseconds())}
+	usage.MatchesPeers = verdict.MatchesPeers
 }
 
 func (e *evacuation) isSlow(node platform.NodeID) bool {
