@@ -174,8 +174,8 @@ func (a *accountState) readScalars(reader *codec.Reader) {
 
 // findEntry returns the position of key in the index, or that at which it would be inserted.
 func (a account) findEntry(key paged.Key) (cursor paged.Cursor, found bool) {
-	cursor, found = a.getIndex().Seek(key)
-	return cursor, found && cursor.Key() == key
+	cursor, slot := a.getIndex().Seek(key)
+	return cursor, slot != nil && slot.Key == key
 }
 
 // getEntry returns the index entry of key, or the zero record.
@@ -190,9 +190,9 @@ func (a account) getEntry(key paged.Key) paged.Record {
 func (a account) setEntry(entry paged.Record) {
 	a.modify()
 	if cursor, found := a.findEntry(entry.Key); found {
-		cursor.Replace(entry)
+		cursor.Replace(&entry)
 	} else {
-		cursor.Insert(entry)
+		cursor.Insert(&entry, false)
 	}
 }
 

@@ -25,17 +25,23 @@ func makeContentsKey(containerID uint64) paged.Key {
 }
 
 func (a account) getContentsVersion(containerID uint64) uint64 {
-	return max(a.getEntry(makeContentsKey(containerID)).Version, firstContentsVersion)
+	cursor, found := a.findEntry(makeContentsKey(containerID))
+	if !found {
+		return firstContentsVersion
+	}
+	_, _, version, _, _ := cursor.Fields()
+	return version
 }
 
 func (a account) incrementContentsVersion(containerID uint64) {
 	a.modify()
 	entry := paged.Record{Key: makeContentsKey(containerID), Amount: 1, Version: firstContentsVersion + 1}
 	if cursor, found := a.findEntry(entry.Key); found {
-		entry.Version = cursor.Record().Version + 1
-		cursor.Replace(entry)
+		_, _, version, _, _ := cursor.Fields()
+		entry.Version = version + 1
+		cursor.Replace(&entry)
 	} else {
-		cursor.Insert(entry)
+		cursor.Insert(&entry, false)
 	}
 }
 

@@ -16,28 +16,27 @@ type Item struct {
 	Attributes []byte
 }
 
-func readItem(cursor paged.Cursor) Item {
-	record := cursor.Record()
-	return Item{
-		ID: record.Key.High, Container: record.Key.Low, Version: record.Version, Quantity: record.Amount,
-		Type: record.Type, Attributes: record.Attributes,
-	}
+// readFrom sets the item to the record at cursor.
+func (i *Item) readFrom(cursor paged.Cursor) {
+	var key paged.Key
+	key, i.Quantity, i.Version, i.Type, i.Attributes = cursor.Fields()
+	i.ID, i.Container = key.High, key.Low
 }
 
-func (i *Item) makeRecord() paged.Record {
-	return paged.Record{Key: paged.Key{High: i.ID, Low: i.Container}, Amount: i.Quantity, Version: i.Version, Type: i.Type, Attributes: i.Attributes}
+func (i *Item) makeRecord() *paged.Record {
+	return &paged.Record{Key: paged.Key{High: i.ID, Low: i.Container}, Amount: i.Quantity, Version: i.Version, Type: i.Type, Attributes: i.Attributes}
 }
 
 // findItem returns the position of itemID, or that at which it would be inserted.
 func (a account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
-	cursor, found = a.getItems().Seek(paged.Key{High: itemID})
-	return cursor, found && cursor.Key().High == itemID
+	cursor, slot := a.getItems().Seek(paged.Key{High: itemID})
+	return cursor, slot != nil && slot.Key.High == itemID
 }
 
 // mustFindItem returns the position of an item that a reservation or a contained item keeps in place.
 func (a account) mustFindItem(itemID uint64) paged.Cursor {
-	cursor, found := a.findItem(itemID)
-	if !found {
+	cursor, slot := a.getItems().Seek(paged.Key{High: itemID})
+	if slot == nil || slot.Key.High != itemID {
 		panicInvariant("account %d: item %d is missing", a.id, itemID)
 	}
 	return cursor
@@ -139,7 +138,7 @@ func (a account) receiveItem(item *Item, isCovered bool) {
 			a.linkItem(slot.Key.High, slot.Key.Low)
 		}
 	}
-	cursor.Insert(item.makeRecord()).SetMarked(isCovered != a.coversAll)
+	cursor.Insert(item.makeRecord(), isCovered != a.coversAll)
 	a.linkItem(item.ID, item.Container)
 	a.itemCount++
 	if isCovered {
@@ -149,7 +148,8 @@ func (a account) receiveItem(item *Item, isCovered bool) {
 
 // deleteItem removes itemID, which was reserved at reservedVersion, unless it has come back since.
 func (a account) deleteItem(itemID, reservedVersion uint64) {
-	if cursor := a.mustFindItem(itemID); cursor.Record().Version == reservedVersion {
+	cursor := a.mustFindItem(itemID)
+	if _, _, version, _, _ := cursor.Fields(); version == reservedVersion {
 		a.removeItem(cursor)
 	} else {
 		a.deleteEntry(paged.Key{High: displacedKey, Low: itemID})

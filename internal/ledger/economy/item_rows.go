@@ -56,7 +56,8 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 	if owner.getItemHolds(itemID).exclusiveCount > 0 {
 		return noRow, errWait
 	}
-	item := readItem(cursor)
+	var item Item
+	item.readFrom(cursor)
 	item.Attributes = v.plan.copyAttributes(item.Attributes)
 	isCheckedOut := false
 	if !local.isLeased && owner.getLeaseStatus() != sessionRevoked {

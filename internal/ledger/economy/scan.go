@@ -74,7 +74,11 @@ func (v *Visitor) visitAccountRow(stored account, keySuffix, value []byte) error
 	if stored.marketBalance != 0 {
 		v.Wallet(stored.id, command.MarketCurrency, stored.marketBalance)
 	}
-	stored.getItems().VisitLastPage(func(cursor paged.Cursor) { v.Item(stored.id, readItem(cursor)) })
+	stored.getItems().VisitLastPage(func(cursor paged.Cursor) {
+		var item Item
+		item.readFrom(cursor)
+		v.Item(stored.id, item)
+	})
 	stored.getIndex().VisitLastPage(func(cursor paged.Cursor) {
 		switch entry := cursor.Record(); entry.Key.High {
 		case walletKey:

@@ -12,14 +12,17 @@ func Prefetch[T any](pointer *T) { prefetchRange(unsafe.Pointer(pointer), unsafe
 
 // PrefetchSlice starts to load the elements of list.
 func PrefetchSlice[T any](list []T) {
-	if len(list) > 0 {
-		prefetchRange(unsafe.Pointer(&list[0]), uintptr(len(list))*unsafe.Sizeof(list[0]))
-	}
+	var element T
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(element))
 }
+
+// PrefetchLine starts to load the cache line at pointer.
+func PrefetchLine[T any](pointer *T) { prefetchLine(unsafe.Pointer(pointer)) }
 
 // PrefetchCapacity starts to load the first elementCount elements of the capacity of list.
 func PrefetchCapacity[T any](list []T, elementCount int) {
-	PrefetchSlice(list[:min(elementCount, cap(list))])
+	var element T
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(list)), uintptr(min(elementCount, cap(list)))*unsafe.Sizeof(element))
 }
 
 // PrefetchReferent starts to load the start of the object that value points to, if it is a pointer.

@@ -4,6 +4,8 @@
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ sizeBytes+8(FP), BX
+	TESTQ BX, BX
+	JZ   done
 	ADDQ AX, BX
 	ANDQ $-64, AX
 
@@ -12,4 +14,12 @@ loop:
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JB         loop
+
+done:
+	RET
+
+// func prefetchLine(address unsafe.Pointer)
+TEXT ·prefetchLine(SB), NOSPLIT, $0-8
+	MOVQ       address+0(FP), AX
+	PREFETCHT0 (AX)
 	RET

@@ -4,6 +4,7 @@
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVD start+0(FP), R0
 	MOVD sizeBytes+8(FP), R1
+	CBZ  R1, done
 	ADD  R0, R1
 	AND  $-64, R0
 
@@ -12,4 +13,12 @@ loop:
 	ADD  $64, R0
 	CMP  R1, R0
 	BLO  loop
+
+done:
+	RET
+
+// func prefetchLine(address unsafe.Pointer)
+TEXT ·prefetchLine(SB), NOSPLIT, $0-8
+	MOVD address+0(FP), R0
+	PRFM (R0), PLDL1KEEP
 	RET

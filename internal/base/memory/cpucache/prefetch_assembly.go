@@ -8,3 +8,6 @@ import "unsafe"
 //
 //go:noescape
 func prefetchRange(start unsafe.Pointer, sizeBytes uintptr)
+
+//go:noescape
+func prefetchLine(address unsafe.Pointer)

@@ -87,7 +87,9 @@ func (a *Allocator[T]) GetElement(address Address, index int) *T {
 }
 
 // PrefetchAddress starts to load what Get needs to find the array at address into the CPU cache.
-func (a *Allocator[T]) PrefetchAddress(address Address) { cpucache.Prefetch(&a.elements[address.slab]) }
+func (a *Allocator[T]) PrefetchAddress(address Address) {
+	cpucache.PrefetchLine(&a.elements[address.slab])
+}
 
 // Allocate returns an empty array with a capacity of at least minCapacity, which is positive. Its
 // elements are unspecified.

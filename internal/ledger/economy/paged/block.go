@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
-	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/base/memory/slab"
 )
 
@@ -17,10 +15,6 @@ const PageCapacity = 256
 
 const (
 	slotBytes = int64(unsafe.Sizeof(Slot{}))
-	// A page of more than maxPrefetchSlotCount records is not loaded into the CPU cache as a whole. A search loads it in two
-	// stages: the slots of its first prefetchStepCount steps, and the range that those leave.
-	maxPrefetchSlotCount = 112
-	prefetchStepCount    = 3
 	// An extension is its length, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
 	wideBytes   = 16
@@ -76,36 +70,6 @@ func (b *block) getRecordCount() int { return int(b.slots.Length) }
 
 func (b *block) getSizeBytes() int64 {
 	return int64(b.slots.Capacity)*slotBytes + int64(b.extensions.Capacity)
-}
-
-// prefetchSearch starts to load the slots that the first prefetchStepCount steps of searchSlots may read.
-func prefetchSearch(slots []Slot) {
-	lows := [1 << prefetchStepCount]int{}
-	for step, length := 0, len(slots); step < prefetchStepCount; step, length = step+1, length>>1 {
-		for index, low := range lows[:1<<step] {
-			cpucache.Prefetch(&slots[low+length>>1].Key)
-			lows[1<<step+index] = low + (length+1)>>1
-		}
-	}
-}
-
-// searchSlots returns the index of the first record whose key is at least key. It bisects with arithmetic
-// instead of branches, half of which would be mispredicted.
-func searchSlots(slots []Slot, key Key) (low int) {
-	isCold := len(slots) > maxPrefetchSlotCount
-	if isCold {
-		prefetchSearch(slots)
-	}
-	for length := len(slots); length > 0; length >>= 1 {
-		if isCold && length == len(slots)>>prefetchStepCount {
-			cpucache.PrefetchSlice(slots[low : low+length])
-		}
-		middle := &slots[low+length>>1].Key
-		_, isLess := bits.Sub64(middle.Low, key.Low, 0)
-		_, isLess = bits.Sub64(middle.High, key.High, isLess)
-		low += (length + 1) >> 1 & -int(isLess)
-	}
-	return low
 }
 
 func (s *Slot) getExtension(extensions []byte) []byte {
@@ -178,32 +142,49 @@ func (b *block) compactExtensions(store *Store, extraBytes int) {
 	store.extensions.Free(previous)
 }
 
-func (b *block) readRecord(store *Store, slot *Slot, record *Record) {
-	record.Key, record.Amount, record.Version, record.Type = slot.Key, int64(slot.amount), uint64(slot.version), slot.recordType
-	if record.Attributes = nil; slot.tag>>offsetShift == 0 {
-		return
+// readFields returns the fields of the record in slot other than its key and its type.
+func (b *block) readFields(store *Store, slot *Slot) (amount int64, version uint64, attributes []byte) {
+	if slot.tag>>offsetShift == 0 {
+		return int64(slot.amount), uint64(slot.version), nil
 	}
-	extension := slot.getExtension(store.extensions.Get(b.extensions))
-	if slot.tag&wideBit != 0 {
-		record.Amount, record.Version = int64(binary.LittleEndian.Uint64(extension)), binary.LittleEndian.Uint64(extension[8:])
-		extension = extension[wideBytes:]
-	}
-	record.Attributes = extension
+	return b.readExtendedFields(store, slot)
 }
 
-// setRecord stores record in slot, which keeps its mark.
-func (b *block) setRecord(store *Store, slot *Slot, record *Record) {
-	previous := Slot{tag: slot.tag}
-	length := slot.setFields(record)
-	if length == 0 {
-		return
+func (b *block) readExtendedFields(store *Store, slot *Slot) (amount int64, version uint64, attributes []byte) {
+	extension := slot.getExtension(store.extensions.Get(b.extensions))
+	if slot.tag&wideBit == 0 {
+		return int64(slot.amount), uint64(slot.version), extension
 	}
+	return int64(binary.LittleEndian.Uint64(extension)), binary.LittleEndian.Uint64(extension[8:]), extension[wideBytes:]
+}
+
+func (b *block) readRecord(store *Store, slot *Slot, record *Record) {
+	record.Key, record.Type = slot.Key, slot.recordType
+	record.Amount, record.Version, record.Attributes = b.readFields(store, slot)
+}
+
+// setRecord stores record in slot, which keeps its mark, and returns the part of the checksum that the slot then adds.
+func (b *block) setRecord(store *Store, slot *Slot, record *Record) checksum {
+	previousTag := slot.tag
+	length := slot.setFields(record)
+	// setExtension may move the attributes that record refers to.
+	sum := slot.hashWithFields(hashFields(record.Amount, record.Version, record.Attributes))
+	if length > 0 {
+		b.setExtension(store, slot, previousTag, record, length)
+	}
+	return sum
+}
+
+// setExtension gives slot, which had previousTag, the extension of record, whose length setFields returned.
+func (b *block) setExtension(store *Store, slot *Slot, previousTag uint32, record *Record, length int) {
+	previous := Slot{tag: previousTag}
 	if (previous.tag|slot.tag)&wideBit == 0 && bytes.Equal(previous.getExtension(store.extensions.Get(b.extensions)), record.Attributes) {
 		slot.tag = previous.tag
 		return
 	}
-	if int(b.extensions.Capacity-b.extensions.Length) < lengthBytes+length {
+	if capacity := b.extensions.Capacity; int(capacity-b.extensions.Length) < lengthBytes+length {
 		b.compactExtensions(store, lengthBytes+length)
+		store.addModifiedBytes(int64(b.extensions.Capacity - capacity))
 	}
 	b.extensions.Length = int32(len(slot.appendExtension(store.extensions.Get(b.extensions), record, length)))
 }
@@ -217,27 +198,39 @@ func (b *block) resize(store *Store, recordCount int) {
 	b.slots = slots
 }
 
-func (b *block) insert(store *Store, index int, record *Record) {
+// resizeModified is resize for a block whose memory the store has counted.
+func (b *block) resizeModified(store *Store, recordCount int) {
+	capacity := b.slots.Capacity
+	b.resize(store, recordCount)
+	store.addModifiedBytes(int64(b.slots.Capacity-capacity) * slotBytes)
+}
+
+// insertSlot returns a new slot at index, whose fields are unspecified.
+func (b *block) insertSlot(store *Store, index int) *Slot {
 	if recordCount := b.getRecordCount(); b.slots.Length == b.slots.Capacity {
 		// Appending to a later page of a tree is usually part of a bulk insertion, which fills it.
 		if index == recordCount && b.lower != (Key{}) {
 			recordCount += recordCount/2 + 8
 		}
-		b.resize(store, recordCount)
+		b.resizeModified(store, recordCount)
 	}
 	b.slots.Length++
-	slots := store.slots.Get(b.slots)
-	copy(slots[index+1:], slots[index:])
-	slots[index].tag = 0
-	b.setRecord(store, &slots[index], record)
+	moved := store.slots.Get(b.slots)[index:]
+	if len(moved) > 1 {
+		copy(moved[1:], moved)
+	}
+	return &moved[0]
 }
 
-func (b *block) remove(store *Store, index int) {
-	slots := store.slots.Get(b.slots)
-	copy(slots[index:], slots[index+1:])
+// removeSlot deletes the record at index, and returns the part of the checksum that it added.
+func (b *block) removeSlot(store *Store, index int) checksum {
+	moved := store.slots.Get(b.slots)[index:]
+	sum := b.hashSlot(store, &moved[0])
+	copy(moved, moved[1:])
 	if b.slots.Length--; b.slots.Capacity > 2*b.slots.Length+16 {
-		b.resize(store, b.getRecordCount())
+		b.resizeModified(store, b.getRecordCount())
 	}
+	return sum
 }
 
 // reserve gives an empty block room for recordCount records with extensionBytes of extensions.

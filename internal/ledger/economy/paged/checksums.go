@@ -3,7 +3,6 @@ package paged
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 
 	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -13,23 +12,30 @@ import (
 // so the sum describes what the page should hold, whatever has happened to its other records.
 type checksum uint32
 
-func hashRecord(record *Record) checksum {
-	fields := digest.HashPair(uint64(record.Amount), record.Version)
-	if len(record.Attributes) > 0 {
-		fields = digest.HashBytes(fields, record.Attributes)
+func hashFields(amount int64, version uint64, attributes []byte) uint64 {
+	fields := digest.HashPair(uint64(amount), version)
+	if len(attributes) > 0 {
+		fields = digest.HashBytes(fields, attributes)
 	}
-	return checksum(digest.HashPair(digest.HashPair(record.Key.High, record.Key.Low)+uint64(record.Type), fields))
+	return fields
+}
+
+// hashWithFields returns the part of the checksum that the slot adds with its mark, given the hashFields of its record.
+func (s *Slot) hashWithFields(fields uint64) checksum {
+	key := digest.HashPair(s.Key.High, s.Key.Low)
+	return checksum(digest.HashPair(key+uint64(s.recordType), fields)) + checksum(key>>32)*checksum(s.tag&markBit)
 }
 
 // hashMark returns the part of the checksum that the mark of slot adds, which is 0 if it has none.
 func hashMark(slot *Slot) checksum {
-	return checksum(bits.RotateLeft64(digest.HashPair(slot.Key.High, slot.Key.Low), 32)) * checksum(slot.tag&markBit)
+	return checksum(digest.HashPair(slot.Key.High, slot.Key.Low)>>32) * checksum(slot.tag&markBit)
 }
 
 func (b *block) hashSlot(store *Store, slot *Slot) checksum {
-	var record Record
-	b.readRecord(store, slot, &record)
-	return hashRecord(&record) + hashMark(slot)
+	if slot.tag>>offsetShift == 0 {
+		return slot.hashWithFields(digest.HashPair(uint64(slot.amount), uint64(slot.version)))
+	}
+	return slot.hashWithFields(hashFields(b.readExtendedFields(store, slot)))
 }
 
 func (b *block) computeChecksum(store *Store) (sum checksum) {

@@ -33,7 +33,7 @@ func (b *block) appendTo(store *Store, buffer []byte) (_ []byte, sum checksum) {
 	for index := range slots {
 		b.readRecord(store, &slots[index], &record)
 		buffer = appendRecord(buffer, &record, record.Key.High-previousHigh, byte(slots[index].tag&markBit))
-		previousHigh, sum = record.Key.High, sum+hashRecord(&record)+hashMark(&slots[index])
+		previousHigh, sum = record.Key.High, sum+b.hashSlot(store, &slots[index])
 	}
 	return buffer, sum
 }

@@ -122,9 +122,14 @@ func searchPages(pages []pageReference, key Key) int {
 
 // findPage returns a cursor at the start of the page that covers key.
 func (t Tree) findPage(key Key) Cursor {
-	if !key.isLess(t.tail.lower) {
-		return Cursor{tree: t}
+	if key.isLess(t.tail.lower) {
+		return Cursor{tree: t, page: t.findEarlierPage(key)}
 	}
+	return Cursor{tree: t}
+}
+
+// findEarlierPage returns the page that covers key, which is before the last page. It loads the page if necessary.
+func (t Tree) findEarlierPage(key Key) *page {
 	pages := t.getPages()
 	index := searchPages(pages, key)
 	if index == len(pages) || key.isLess(pages[index].lower) {
@@ -134,16 +139,29 @@ func (t Tree) findPage(key Key) Cursor {
 	}
 	found := pages[index].page
 	found.isReferenced = true
-	return Cursor{tree: t, page: found}
+	return found
 }
 
-// Seek returns the position of key, or that at which it would be inserted, and whether a record is
-// there: none is at the end of a page. Pages never divide records unless their keys have the same High,
+// Seek returns the position of key, or that at which it would be inserted, and the slot that is there, or
+// nil at the end of a page. Pages never divide records unless their keys have the same High,
 // so Seek(Key{High: high}) finds the record with that High if there is only one.
-func (t Tree) Seek(key Key) (cursor Cursor, hasRecord bool) {
-	cursor = t.findPage(key)
-	cursor.index = searchSlots(t.store.slots.Get(cursor.getBlock().slots), key)
-	return cursor, cursor.index < cursor.getBlock().getRecordCount()
+func (t Tree) Seek(key Key) (cursor Cursor, slot *Slot) {
+	cursor.tree = t
+	b := &t.tail
+	if key.isLess(b.lower) {
+		cursor.page = t.findEarlierPage(key)
+		b = &cursor.page.block
+	}
+	slots := t.store.slots.Get(b.slots)
+	if len(slots) > maxPrefetchSlotCount {
+		cursor.index = searchLargePage(slots, key)
+	} else {
+		cursor.index = searchSlots(slots, key)
+	}
+	if uint(cursor.index) < uint(len(slots)) {
+		slot = &slots[cursor.index]
+	}
+	return cursor, slot
 }
 
 // Ascend calls visit for each record whose key is from first to last inclusive, in key order, until it
@@ -181,6 +199,13 @@ func (c Cursor) Record() (record Record) {
 	return record
 }
 
+// Fields returns the record at the cursor in registers. Copying a Record that was just filled stalls the CPU.
+func (c Cursor) Fields() (key Key, amount int64, version uint64, recordType uint32, attributes []byte) {
+	slot := c.getSlot()
+	amount, version, attributes = c.getBlock().readFields(c.tree.store, slot)
+	return slot.Key, amount, version, slot.recordType, attributes
+}
+
 // IsMarked reports whether the record at the cursor was marked since the last ClearMarks.
 func (c Cursor) IsMarked() bool {
 	return c.getSlot().tag&markBit != 0 && c.getBlock().markGeneration == c.tree.markGeneration
@@ -188,27 +213,26 @@ func (c Cursor) IsMarked() bool {
 
 // Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
 // keep its position: Key.Low may change in a tree whose keys all differ in High.
-func (c Cursor) Replace(record Record) {
-	c.modifyPage()
-	sizeBytes := c.getBlock().getSizeBytes()
-	slot := c.getSlot()
-	// setRecord may move the attributes that record refers to.
-	*c.getChecksum() += hashRecord(&record) - c.getBlock().hashSlot(c.tree.store, slot)
-	c.getBlock().setRecord(c.tree.store, slot, &record)
-	*c.getChecksum() += hashMark(slot)
-	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
+func (c Cursor) Replace(record *Record) {
+	b, sum := c.modifyBlock()
+	slot := c.tree.store.slots.GetElement(b.slots.Address, c.index)
+	*sum -= b.hashSlot(c.tree.store, slot)
+	*sum += b.setRecord(c.tree.store, slot, record)
 }
 
-func (c Cursor) modifyPage() {
-	if c.page != nil {
-		c.tree.store.modifyPage(c.page)
+// modifyBlock marks the cursor's page as modified, and returns its content and its checksum.
+func (c Cursor) modifyBlock() (*block, *checksum) {
+	if c.page == nil {
+		return &c.tree.tail, &c.tree.checksum
 	}
+	c.tree.store.modifyPage(c.page)
+	return &c.page.block, &c.page.checksum
 }
 
 // SetMarked sets the mark of the record at the cursor.
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
-		c.modifyPage()
+		c.modifyBlock()
 		c.refreshMarks()
 		slot := c.getSlot()
 		previous := hashMark(slot)
@@ -217,19 +241,22 @@ func (c Cursor) SetMarked(marked bool) {
 	}
 }
 
-// Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
-// It returns the position of the new record.
-func (c Cursor) Insert(record Record) Cursor {
-	c.modifyPage()
-	if c.getBlock().getRecordCount() == PageCapacity {
+// Insert adds a copy of record at the position that Seek returned for its key.
+func (c Cursor) Insert(record *Record, isMarked bool) {
+	b, sum := c.modifyBlock()
+	if b.getRecordCount() == PageCapacity {
 		c.splitPage()
 		c, _ = c.tree.Seek(record.Key)
+		b, sum = c.modifyBlock()
 	}
-	sizeBytes := c.getBlock().getSizeBytes()
-	*c.getChecksum() += hashRecord(&record)
-	c.getBlock().insert(c.tree.store, c.index, &record)
-	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
-	return c
+	var tag uint32
+	if isMarked {
+		c.refreshMarks()
+		tag = markBit
+	}
+	slot := b.insertSlot(c.tree.store, c.index)
+	slot.tag = tag
+	*sum += b.setRecord(c.tree.store, slot, record)
 }
 
 // splitPage moves the lower records of the cursor's full page to a new page: half of them, or most if
@@ -258,11 +285,8 @@ func (c Cursor) replaceBlock(content block) {
 
 // Delete removes the record at the cursor.
 func (c Cursor) Delete() {
-	c.modifyPage()
-	sizeBytes := c.getBlock().getSizeBytes()
-	*c.getChecksum() -= c.getBlock().hashSlot(c.tree.store, c.getSlot())
-	c.getBlock().remove(c.tree.store, c.index)
-	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
+	b, sum := c.modifyBlock()
+	*sum -= b.removeSlot(c.tree.store, c.index)
 	if c.page != nil && c.page.getRecordCount() <= mergeThreshold {
 		c.tree.mergeIntoNext(c.page)
 	}
@@ -275,7 +299,7 @@ func (t Tree) mergeIntoNext(sparse *page) {
 	if sparse.getRecordCount() > 0 && recordCount > mergeLimit {
 		return
 	}
-	next.modifyPage()
+	next.modifyBlock()
 	merged := block{lower: sparse.lower, markGeneration: t.markGeneration}
 	merged.reserve(t.store, recordCount, int(sparse.extensions.Length+next.getBlock().extensions.Length))
 	for _, source := range [...]Cursor{{tree: t, page: sparse}, next} {
@@ -293,7 +317,9 @@ func (t Tree) mergeIntoNext(sparse *page) {
 // PrefetchAddresses starts to load what Prefetch needs into the CPU cache.
 func (t Tree) PrefetchAddresses() {
 	t.store.slots.PrefetchAddress(t.tail.slots.Address)
-	t.store.extensions.PrefetchAddress(t.tail.extensions.Address)
+	if t.tail.extensions.Capacity > 0 {
+		t.store.extensions.PrefetchAddress(t.tail.extensions.Address)
+	}
 }
 
 // Prefetch starts to load the last page into the CPU cache, with the room that the next records will take. Of a
@@ -301,9 +327,11 @@ func (t Tree) PrefetchAddresses() {
 func (t Tree) Prefetch() {
 	slots := t.LastPage()
 	if len(slots) > maxPrefetchSlotCount {
-		prefetchSearch(slots)
+		prefetchRangeBounds(slots)
 		slots = slots[len(slots)-1:]
 	}
 	cpucache.PrefetchCapacity(slots, len(slots)+prefetchSlotCount)
-	cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxPrefetchExtensionBytes)
+	if t.tail.extensions.Capacity > 0 {
+		cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxPrefetchExtensionBytes)
+	}
 }

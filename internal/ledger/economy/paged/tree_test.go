@@ -40,8 +40,8 @@ func openTree(memory *rows.Memory) *treeOwner {
 
 func (o *treeOwner) seekForChange(key Key) (cursor Cursor, found bool) {
 	o.tracker.Modify(&o.state, o, 0)
-	cursor, found = o.tree.Seek(key)
-	return cursor, found && cursor.Key() == key
+	cursor, slot := o.tree.Seek(key)
+	return cursor, slot != nil && slot.Key == key
 }
 
 func (o *treeOwner) beginCheckpoint() {
@@ -98,10 +98,11 @@ func changeRandomRecord(owner *treeOwner, expected map[Key]expectedRecord, rando
 		return
 	}
 	if !found {
-		cursor = cursor.Insert(Record{Key: key})
+		cursor.Insert(&Record{Key: key}, random.IntN(2) == 0)
+		cursor, _ = owner.seekForChange(key)
 	}
 	value := expectedRecord{random.Int64N(3) << (31 * random.IntN(2)), bytes.Repeat([]byte{byte(random.Int())}, max(0, random.IntN(40)-20)), random.IntN(2) == 0}
-	cursor.Replace(Record{Key: key, Amount: value.amount, Version: 1, Attributes: value.attributes})
+	cursor.Replace(&Record{Key: key, Amount: value.amount, Version: 1, Attributes: value.attributes})
 	cursor.SetMarked(value.isMarked)
 	expected[key] = value
 }
@@ -147,7 +148,7 @@ func TestPageCountFollowsRecordCount(t *testing.T) {
 			owner := openTree(rows.NewMemory())
 			for index := range uint64(recordCount) {
 				cursor, _ := owner.seekForChange(makeKey(index))
-				cursor.Insert(Record{Key: makeKey(index)})
+				cursor.Insert(&Record{Key: makeKey(index)}, false)
 			}
 			owner.beginCheckpoint()
 			owner.finishCheckpoint()
@@ -164,5 +165,23 @@ func TestPageCountFollowsRecordCount(t *testing.T) {
 				t.Fatalf("%d stored pages after deleting every record, expected 0", pageCount)
 			}
 		})
+	}
+}
+
+func TestSearchesFindEveryPositionOfEveryPageLength(t *testing.T) {
+	var slots []Slot
+	for len(slots) <= PageCapacity {
+		// The keys of the records are the odd numbers, with two values of Low for each High.
+		for number := range uint64(2*len(slots) + 1) {
+			key, expected := Key{number / 4, number % 4}, int(number/2)
+			if index := searchSlots(slots, key); index != expected {
+				t.Fatalf("searchSlots of key %v in %d slots returned %d, expected %d", key, len(slots), index, expected)
+			}
+			if len(slots) > maxPrefetchSlotCount && searchLargePage(slots, key) != expected {
+				t.Fatalf("searchLargePage of key %v in %d slots returned %d, expected %d", key, len(slots), searchLargePage(slots, key), expected)
+			}
+		}
+		number := uint64(2*len(slots) + 1)
+		slots = append(slots, Slot{Key: Key{number / 4, number % 4}})
 	}
 }
