@@ -1,8 +1,6 @@
 package economy
 
 import (
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
@@ -73,13 +71,13 @@ func (a account) getContentsHolds(containerID uint64) rowHolds {
 	return a.economy.held.contents.Get(rowKey{a.id, containerID})
 }
 
-// checkContentsVersion requires that the container, whose row is held, has expectedVersion.
+// checkContentsVersion requires that the container, whose row is held, has expectedVersion, unless that is 0.
 func (v *evaluator) checkContentsVersion(legIndex int32, containerID, expectedVersion uint64) *meridianv1.Error {
 	owner := v.plan.legs[legIndex].account
 	if owner.getContentsHolds(containerID).exclusiveCount > 0 {
 		return errWait
 	}
-	if version := owner.getContentsVersion(containerID); version != expectedVersion {
+	if version := owner.getContentsVersion(containerID); expectedVersion != 0 && version != expectedVersion {
 		return newItemError(meridianv1.Code_CODE_PRECONDITION_FAILED, owner.id, containerID,
 			"has contents_version %d, expected %d", version, expectedVersion)
 	}
@@ -91,12 +89,12 @@ func (v *evaluator) checkContentsVersion(legIndex int32, containerID, expectedVe
 // ancestors. The caller holds an item in the container exclusively, or the container shared, and either
 // keeps the ancestors from moving.
 func (v *evaluator) changeContents(legIndex int32, containerID uint64) *meridianv1.Error {
-	if v.economy.entryVersion < command.EntryVersion3 {
+	if containerID == 0 || v.economy.entryVersion < command.EntryVersion3 {
 		return nil
 	}
 	owner := v.plan.legs[legIndex].account
 	for containerID != 0 && v.changedContainers.find(rowKey{owner.id, containerID}) < 0 {
-		if owner.getContentsHolds(containerID).sharedCount > 0 {
+		if owner.holds.rowCount != 0 && owner.getContentsHolds(containerID).sharedCount > 0 {
 			return errWait
 		}
 		v.changedContainers.add(rowKey{owner.id, containerID})
@@ -112,10 +110,14 @@ func (v *evaluator) changeContents(legIndex int32, containerID uint64) *meridian
 
 // dropUnstoredContainers cancels the increments of the containers that the plan creates, deletes or sends away.
 func (v *evaluator) dropUnstoredContainers() {
-	v.plan.contents = slices.DeleteFunc(v.plan.contents, func(held contentsHold) bool {
-		index := v.findRow(held.leg, held.key)
-		return index >= 0 && (v.plan.items[index].isGone || v.plan.items[index].storedVersion == 0)
-	})
+	contents, keptCount := v.plan.contents, 0
+	for _, held := range contents {
+		if index := v.findRow(held.leg, held.key); index < 0 || !v.plan.items[index].isGone && v.plan.items[index].storedVersion != 0 {
+			contents[keptCount] = held
+			keptCount++
+		}
+	}
+	v.plan.contents = v.plan.contents[:keptCount]
 }
 
 func (m *committer) commitContentsVersions() {

@@ -84,7 +84,9 @@ func (v *evaluator) begin(c *command.Command, plan *Plan) {
 	v.itemIndex.reset()
 	v.walletIndex.reset()
 	v.changedContainers.reset()
-	v.walletSums, v.counters, v.visitedItemCount = v.walletSums[:0], v.counters[:0], 0
+	v.walletSums = v.walletSums[:0]
+	v.counters = v.counters[:0]
+	v.visitedItemCount = 0
 	for _, named := range c.Legs {
 		if !v.economy.isLocal(named.Account) {
 			continue
@@ -96,9 +98,9 @@ func (v *evaluator) begin(c *command.Command, plan *Plan) {
 			holds = holdsWrite
 		}
 		v.legIndex.add(rowKey{accountID: named.Account})
-		plan.legs = append(plan.legs, leg{
-			accountID: named.Account, account: v.economy.getAccount(named.Account), holds: holds, isLeased: named.Epoch != 0,
-		})
+		local := extend(&plan.legs)
+		local.accountID, local.holds, local.isLeased, local.hasItemEffects = named.Account, holds, named.Epoch != 0, false
+		local.account = v.economy.getAccount(named.Account)
 	}
 }
 
@@ -197,15 +199,21 @@ func (v *evaluator) holdAccountExclusively(legIndex int32) *meridianv1.Error {
 }
 
 func (v *evaluator) evaluateOperations() *meridianv1.Error {
-	for index := range v.command.Operations {
-		operation := &v.command.Operations[index]
-		if source := v.findLeg(operation.Account); source >= 0 {
+	operations, source := v.command.Operations, int32(-1)
+	for index := range operations {
+		operation := &operations[index]
+		if index == 0 || operation.Account != operations[index-1].Account {
+			source = v.findLeg(operation.Account)
+		}
+		if source >= 0 {
 			if err := v.evaluateSource(source, int32(index), operation); err != nil {
 				return err
 			}
 		}
-		if err := v.evaluateTarget(int32(index), operation); err != nil {
-			return err
+		if operation.Type == command.OperationPay || isShipment(operation) {
+			if err := v.evaluateTarget(int32(index), operation); err != nil {
+				return err
+			}
 		}
 	}
 	v.dropUnstoredContainers()
@@ -220,7 +228,8 @@ func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Ope
 	case command.OperationCheckClaim:
 		return v.checkClaim(legIndex, operation)
 	case command.OperationMintItem:
-		return v.mintItem(legIndex, index, operation)
+		itemID := v.proposeItemIDs(legIndex, index, 1)
+		return v.createItem(meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, legIndex, index, itemID, operation.Asset, operation.Attributes)
 	case command.OperationBurnItem:
 		return v.burnItem(legIndex, index, operation)
 	case command.OperationBurnSubtree:
@@ -256,11 +265,8 @@ func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Ope
 	return nil
 }
 
-// evaluateTarget evaluates the part of operation that concerns another local account, if it has one.
+// evaluateTarget evaluates the part of a payment or a shipment that concerns operation.Target, if that is local.
 func (v *evaluator) evaluateTarget(index int32, operation *command.Operation) *meridianv1.Error {
-	if operation.Type != command.OperationPay && !isShipment(operation) {
-		return nil
-	}
 	legIndex := v.findLeg(operation.Target)
 	switch {
 	case legIndex < 0:
@@ -280,8 +286,10 @@ func isShipment(operation *command.Operation) bool {
 
 // addStep appends a step and returns it. The result is valid until the next call.
 func (v *evaluator) addStep(effectType meridianv1.EffectType, legIndex, operation int32) *step {
-	v.plan.steps = append(v.plan.steps, step{effectType: effectType, leg: legIndex, operation: operation})
-	return &v.plan.steps[len(v.plan.steps)-1]
+	added := extend(&v.plan.steps)
+	*added = step{}
+	added.effectType, added.leg, added.operation = effectType, legIndex, operation
+	return added
 }
 
 // proposeItemIDs returns the first of idCount new IDs from the slot of a leg, as the result of operation.

@@ -2,7 +2,6 @@ package economy
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 
@@ -22,7 +21,7 @@ func (v *evaluator) addItemStep(effectType meridianv1.EffectType, operation, ind
 }
 
 func (v *evaluator) checkItem(legIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadNamedRow(legIndex, operation.Item)
+	index, err := v.findNamedRow(legIndex, operation.Item, 0)
 	if err != nil {
 		return err
 	}
@@ -40,22 +39,10 @@ func (v *evaluator) checkItem(legIndex int32, operation *command.Operation) *mer
 		return nil
 	}
 	// The hold on the contents version also keeps an empty item empty.
-	expectedVersion := cmp.Or(operation.Target, v.plan.legs[legIndex].account.getContentsVersion(row.ID))
-	if err := v.checkContentsVersion(legIndex, row.ID, expectedVersion); err != nil || operation.Asset == 0 {
+	if err := v.checkContentsVersion(legIndex, row.ID, operation.Target); err != nil || operation.Asset == 0 {
 		return err
 	}
 	return v.checkEmpty(index)
-}
-
-func (v *evaluator) mintItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	item := Item{
-		ID: v.proposeItemIDs(legIndex, operationIndex, 1), Version: 1, Quantity: operation.Amount,
-		Type: operation.Asset, Attributes: operation.Attributes,
-	}
-	target, err := v.createRow(legIndex, operation, item)
-	item.Container = target.containerID
-	v.addStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, legIndex, operationIndex).item = item
-	return err
 }
 
 func newQuantityError(accountID uint64, row *itemRow, neededQuantity uint64) *meridianv1.Error {
@@ -166,10 +153,7 @@ func (v *evaluator) splitItem(legIndex, operationIndex int32, operation *command
 		v.addShipment(operationIndex, 1)
 		return nil
 	}
-	target, err := v.createRow(legIndex, operation, stack)
-	stack.Container = target.containerID
-	v.addStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, legIndex, operationIndex).item = stack
-	return err
+	return v.createItem(meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, legIndex, operationIndex, stack.ID, stack.Type, stack.Attributes)
 }
 
 // addShipment records that an operation sends the last itemCount elements of the vote's cargo.
@@ -217,14 +201,13 @@ func (v *evaluator) sendSubtree(root, operationIndex int32) *meridianv1.Error {
 	if err := v.collectSubtree(root); err != nil {
 		return err
 	}
-	v.plan.vote.cargo = slices.Grow(v.plan.vote.cargo, len(v.subtree))
 	for _, node := range v.subtree {
 		if err := v.modifyRow(node.row); err != nil {
 			return err
 		}
 		row := &v.plan.items[node.row]
-		row.isGone = true
-		v.plan.vote.cargo = append(v.plan.vote.cargo, cargoItem{row.Item, node.depth})
+		cargo := extend(&v.plan.vote.cargo)
+		cargo.Item, cargo.depth, row.isGone = row.Item, node.depth, true
 		if row.ID&placeholderBit != 0 {
 			v.markForwarded(row.leg, int32(row.ID&^placeholderBit))
 		}
@@ -244,8 +227,11 @@ func (v *evaluator) markForwarded(legIndex, operationIndex int32) {
 // receiveShipment holds the destination of the items that operation sends to a leg. It waits for no
 // row of theirs: this shard does not know them yet.
 func (v *evaluator) receiveShipment(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	target, err := v.createRow(legIndex, operation, Item{ID: placeholderBit | uint64(operationIndex)})
-	v.plan.vote.placements = append(v.plan.vote.placements, operationValue{operationIndex, uint64(target.depth)})
-	v.addStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, legIndex, operationIndex).item.Container = target.containerID
-	return err
+	row, depth, err := v.createRow(legIndex, operation, placeholderBit|uint64(operationIndex))
+	if err != nil {
+		return err
+	}
+	v.plan.vote.placements = append(v.plan.vote.placements, operationValue{operationIndex, uint64(depth)})
+	v.addStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, legIndex, operationIndex).item.Container = row.Container
+	return nil
 }

@@ -20,7 +20,7 @@ func (v *evaluator) getWalletSum(legIndex int32, currency uint32) *walletSum {
 	index := v.walletIndex.find(key)
 	if index < 0 {
 		index = v.walletIndex.add(key)
-		v.walletSums = append(v.walletSums, walletSum{leg: legIndex, currency: currency})
+		*extend(&v.walletSums) = walletSum{leg: legIndex, currency: currency}
 	}
 	return &v.walletSums[index]
 }

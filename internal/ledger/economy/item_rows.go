@@ -37,17 +37,20 @@ func (v *evaluator) findRow(legIndex int32, itemID uint64) int32 {
 	return v.itemIndex.find(rowKey{v.plan.legs[legIndex].accountID, itemID})
 }
 
-func (v *evaluator) addRow(row itemRow) int32 {
-	v.plan.items = append(growByDoubling(v.plan.items), row)
-	return v.itemIndex.add(rowKey{v.plan.legs[row.leg].accountID, row.ID})
+// addRow appends a row of itemID in a leg, whose other fields are zero. The result is valid until the next call.
+func (v *evaluator) addRow(legIndex int32, itemID uint64) (int32, *itemRow) {
+	row := extend(&v.plan.items)
+	*row = itemRow{}
+	row.ID, row.leg = itemID, legIndex
+	return v.itemIndex.add(rowKey{v.plan.legs[legIndex].accountID, itemID}), row
 }
 
 // loadItemRow returns the row of itemID, which it reads from the account if necessary.
 func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
-	if index := v.findRow(legIndex, itemID); index >= 0 {
+	local := &v.plan.legs[legIndex]
+	if index := v.itemIndex.find(rowKey{local.accountID, itemID}); index >= 0 {
 		return index, nil
 	}
-	local := &v.plan.legs[legIndex]
 	owner := local.account
 	cursor, found := owner.findItem(itemID)
 	if !found {
@@ -56,19 +59,19 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 	if owner.getItemHolds(itemID).exclusiveCount > 0 {
 		return noRow, errWait
 	}
-	var item Item
-	item.readFrom(cursor)
-	item.Attributes = v.plan.copyAttributes(item.Attributes)
-	isCheckedOut := false
+	// After errWait, nothing reads the rows.
+	index, item := v.addRow(legIndex, itemID)
+	if item.readFrom(cursor); len(item.Attributes) > 0 {
+		item.Attributes = v.plan.copyAttributes(item.Attributes)
+	}
+	item.storedVersion = item.Version
+	var err *meridianv1.Error
 	if !local.isLeased && owner.getLeaseStatus() != sessionRevoked {
-		if isCheckedOut = owner.isCovered(cursor); !isCheckedOut && v.economy.entryVersion >= command.EntryVersion3 {
-			var err *meridianv1.Error
-			if isCheckedOut, err = owner.isContainerCheckedOut(item.Container); err != nil {
-				return noRow, err
-			}
+		if item.isCheckedOut = owner.isCovered(cursor); !item.isCheckedOut && v.economy.entryVersion >= command.EntryVersion3 {
+			item.isCheckedOut, err = owner.isContainerCheckedOut(item.Container)
 		}
 	}
-	return v.addRow(itemRow{Item: item, storedVersion: item.Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
+	return index, err
 }
 
 // reportMissingItem rejects an item that the account lacks, unless a reserved plan may be bringing it.
@@ -79,8 +82,11 @@ func (a account) reportMissingItem(itemID uint64) *meridianv1.Error {
 	return newNotOwnedError(a.id, itemID)
 }
 
-// loadNamedRow returns the row of an item that the command names by ID.
-func (v *evaluator) loadNamedRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
+// findNamedRow returns the row of itemID, or of the item that the operation at the 1-based index creator has created.
+func (v *evaluator) findNamedRow(legIndex int32, itemID uint64, creator uint32) (int32, *meridianv1.Error) {
+	if creator != 0 {
+		return v.findCreatedRow(legIndex, creator)
+	}
 	index, err := v.loadItemRow(legIndex, itemID)
 	if err == nil && (v.plan.items[index].isGone || v.plan.items[index].storedVersion == 0) {
 		err = newNotOwnedError(v.plan.legs[legIndex].accountID, itemID)
@@ -88,11 +94,7 @@ func (v *evaluator) loadNamedRow(legIndex int32, itemID uint64) (int32, *meridia
 	return index, err
 }
 
-// findNamedRow returns the row of itemID, or of the item that the operation at the 1-based index creator has created.
-func (v *evaluator) findNamedRow(legIndex int32, itemID uint64, creator uint32) (int32, *meridianv1.Error) {
-	if creator == 0 {
-		return v.loadNamedRow(legIndex, itemID)
-	}
+func (v *evaluator) findCreatedRow(legIndex int32, creator uint32) (int32, *meridianv1.Error) {
 	if index := v.findRow(legIndex, v.plan.vote.getItemID(0, creator)); index >= 0 && !v.plan.items[index].isGone {
 		return index, nil
 	}
@@ -120,12 +122,12 @@ func (v *evaluator) loadSubjectRow(legIndex int32, itemID uint64, creator uint16
 func (v *evaluator) modifyRow(index int32) *meridianv1.Error {
 	row := &v.plan.items[index]
 	local := &v.plan.legs[row.leg]
-	if err := v.checkNotCheckedOut(row); err != nil {
-		return err
+	if row.isCheckedOut {
+		return v.newCheckedOutError(row)
 	}
 	// The container of a departing item looks empty once that item has come back; see account.receiveItem.
 	// It must not be deleted or sent away before the departure has incremented its contents version.
-	if local.account.getItemHolds(row.ID).sharedCount > 0 || local.account.getContentsHolds(row.ID).exclusiveCount > 0 {
+	if owner := local.account; owner.isHeld() && (owner.getItemHolds(row.ID).sharedCount > 0 || owner.getContentsHolds(row.ID).exclusiveCount > 0) {
 		return errWait
 	}
 	row.hold, row.Version = holdExclusive, row.storedVersion+1
@@ -133,10 +135,7 @@ func (v *evaluator) modifyRow(index int32) *meridianv1.Error {
 	return nil
 }
 
-func (v *evaluator) checkNotCheckedOut(row *itemRow) *meridianv1.Error {
-	if !row.isCheckedOut {
-		return nil
-	}
+func (v *evaluator) newCheckedOutError(row *itemRow) *meridianv1.Error {
 	owner := v.plan.legs[row.leg].account
 	return newItemError(meridianv1.Code_CODE_ITEM_CHECKED_OUT, owner.id, row.ID,
 		"is checked out to location %d under epoch %d", owner.session.Location, owner.epoch)
@@ -161,8 +160,8 @@ func (v *evaluator) holdDestination(legIndex int32, operation *command.Operation
 		}
 		row.hold = max(row.hold, holdShared)
 		if result.depth++; row.Container == 0 {
-			if err := v.checkNotCheckedOut(&v.plan.items[container]); err != nil {
-				return result, err
+			if v.plan.items[container].isCheckedOut {
+				return result, v.newCheckedOutError(&v.plan.items[container])
 			}
 			return result, v.changeContents(legIndex, result.containerID)
 		}
@@ -193,19 +192,44 @@ func (v *evaluator) placeRow(index int32, target destination) {
 	}
 }
 
-// createRow adds a new item, or the placeholder of a shipment, at the destination of operation.
-func (v *evaluator) createRow(legIndex int32, operation *command.Operation, item Item) (destination, *meridianv1.Error) {
+// createRow adds the row of a new item, or of the placeholder of a shipment, at the destination of operation. The row
+// has only its ID and its container, and is valid until the next is added.
+func (v *evaluator) createRow(legIndex int32, operation *command.Operation, itemID uint64) (row *itemRow, depth int, err *meridianv1.Error) {
 	target, err := v.holdDestination(legIndex, operation, noRow)
 	if err != nil {
-		return target, err
+		return nil, 0, err
 	}
 	local := &v.plan.legs[legIndex]
 	if target.depth > command.MaxContainerDepth {
-		return target, newDepthError(local.accountID, target.containerID, target.depth)
+		return nil, 0, newDepthError(local.accountID, target.containerID, target.depth)
 	}
 	local.holds |= holdsItems | holdsIncoming
-	v.placeRow(v.addRow(itemRow{Item: item, leg: legIndex, hold: holdExclusive}), target)
-	return target, nil
+	index, row := v.addRow(legIndex, itemID)
+	row.hold = holdExclusive
+	v.placeRow(index, target)
+	return row, target.depth, nil
+}
+
+// createItem adds the row and the step of a new item with itemID, as the result of operation.
+func (v *evaluator) createItem(
+	effectType meridianv1.EffectType, legIndex, operationIndex int32, itemID uint64, itemType uint32, attributes []byte,
+) *meridianv1.Error {
+	operation := &v.command.Operations[operationIndex]
+	row, _, err := v.createRow(legIndex, operation, itemID)
+	if err != nil {
+		return err
+	}
+	for _, item := range [...]*Item{&row.Item, &v.addStep(effectType, legIndex, operationIndex).item} {
+		item.ID, item.Container, item.Version, item.Quantity = itemID, row.Container, 1, operation.Amount
+		item.Type, item.Attributes = itemType, attributes
+	}
+	return nil
+}
+
+// mayHaveContents reports whether visitChildRows of row could find an item. It is false for most rows.
+func (v *evaluator) mayHaveContents(row *itemRow) bool {
+	owner := v.plan.legs[row.leg].account
+	return row.firstPlaced != 0 || owner.hasLinks || owner.nonContainers&classifyItemID(row.ID) == 0
 }
 
 // visitChildRows calls visit for each item directly in the row parent, until it returns false.
@@ -226,6 +250,9 @@ func (v *evaluator) visitChildRows(parent int32, visit func(itemID uint64) bool)
 
 // checkEmpty requires that the row at index, which is held exclusively, contains nothing.
 func (v *evaluator) checkEmpty(index int32) (err *meridianv1.Error) {
+	if !v.mayHaveContents(&v.plan.items[index]) {
+		return nil
+	}
 	owner, containerID := v.plan.legs[v.plan.items[index].leg].account, v.plan.items[index].ID
 	v.visitChildRows(index, func(itemID uint64) bool {
 		if owner.getItemHolds(itemID).exclusiveCount > 0 {
@@ -245,12 +272,15 @@ func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
 	err = v.chargeMovedItem(&v.plan.items[root].Item)
 	for position := 0; position < len(v.subtree) && err == nil; position++ {
 		parent := v.subtree[position]
+		if !v.mayHaveContents(&v.plan.items[parent.row]) {
+			continue
+		}
 		v.visitChildRows(parent.row, func(itemID uint64) bool {
 			var child int32
 			if child, err = v.loadItemRow(legIndex, itemID); err != nil {
 				return false
 			}
-			v.subtree = append(growByDoubling(v.subtree), subtreeNode{child, parent.depth + 1})
+			*extend(&v.subtree) = subtreeNode{child, parent.depth + 1}
 			if v.visitedItemCount+len(v.subtree) > command.MaxTransactionItemCount {
 				err = newItemCountError(v.plan.legs[legIndex].accountID)
 			} else {

@@ -28,10 +28,10 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 			continue
 		}
 		leased := v.plan.legs[v.findLeg(named.Account)].account
-		if err := leased.checkLease(named.Epoch, c.Session); err != nil {
+		if err := leased.checkLease(named.Epoch, c.Session, &session); err != nil {
 			return err
 		}
-		session, dependentAccountID = leased.getLeaseHolder(), named.Account
+		dependentAccountID = named.Account
 	}
 	if dependentAccountID == 0 {
 		return nil
@@ -43,8 +43,9 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 	return nil
 }
 
-// checkLease requires that session holds the account's live lease under epoch.
-func (a account) checkLease(epoch uint64, session command.Session) *meridianv1.Error {
+// checkLease requires that session holds the account's live lease under epoch. holder is zero or refers to session, and
+// does after a success.
+func (a account) checkLease(epoch uint64, session command.Session, holder *sessionReference) *meridianv1.Error {
 	var cause string
 	switch {
 	case a.holds.hasAny(holdsExclusive):
@@ -55,10 +56,14 @@ func (a account) checkLease(epoch uint64, session command.Session) *meridianv1.E
 		cause = "was released"
 	case a.session != session:
 		cause = "belongs to another session"
-	case a.getLeaseStatus() == sessionRevoked:
-		cause = "belongs to a revoked session"
 	default:
-		return nil
+		if holder.fence == nil {
+			*holder = a.getLeaseHolder()
+		}
+		if holder.getStatus(a.id) != sessionRevoked {
+			return nil
+		}
+		cause = "belongs to a revoked session"
 	}
 	err := newAccountError(meridianv1.Code_CODE_STALE_LEASE, a.id, "lease epoch %d %s (current epoch %d)", epoch, cause, a.epoch)
 	err.CurrentEpoch = a.epoch

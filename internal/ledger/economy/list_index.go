@@ -1,6 +1,10 @@
 package economy
 
-import "github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+import (
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+)
 
 // maxLinearSearchLength is the length up to which a listIndex searches its keys one by one.
 const maxLinearSearchLength = 24
@@ -14,32 +18,46 @@ func (k rowKey) Hash() uint64 { return hashtable.HashPair(k.accountID, k.id) }
 // listIndex finds the index of a key in a list that is built during one evaluation. Most lists have a
 // few elements and never pay for a hash table; the largest have tens of thousands.
 type listIndex struct {
-	keys    []rowKey
-	indexes map[rowKey]int32
+	// usedBuckets has the bit of the bucket of each key, and lastIndexes the low byte of the last index in each such bucket.
+	// They answer most searches without a loop, whose end would be mispredicted.
+	usedBuckets uint64
+	keys        []rowKey
+	indexes     map[rowKey]int32
+	lastIndexes [64]uint8
 }
 
-func (x *listIndex) reset() { x.keys, x.indexes = truncate(x.keys), nil }
+func (k rowKey) getBucket() uint64 { return (k.accountID + k.id) % 64 }
+
+func (x *listIndex) reset() {
+	if len(x.keys) > maxLinearSearchLength {
+		x.keys, x.indexes = truncate(x.keys), nil
+	}
+	x.keys, x.usedBuckets = x.keys[:0], 0
+}
 
 // add records that key is the next element of the list, and returns its index.
 func (x *listIndex) add(key rowKey) int32 {
-	x.keys = append(growByDoubling(x.keys), key)
-	return int32(len(x.keys) - 1)
+	index := len(x.keys)
+	x.usedBuckets, x.lastIndexes[key.getBucket()] = x.usedBuckets|1<<key.getBucket(), uint8(index)
+	x.keys = append(x.keys, key)
+	return int32(index)
 }
 
 // find returns the index of key, or -1.
 func (x *listIndex) find(key rowKey) int32 {
-	if len(x.keys) > maxLinearSearchLength {
-		return x.findHashed(key)
+	if x.usedBuckets&(1<<key.getBucket()) == 0 {
+		return -1
 	}
-	for index := range x.keys {
-		if x.keys[index] == key {
-			return int32(index)
-		}
+	if index := x.lastIndexes[key.getBucket()]; x.keys[index] == key {
+		return int32(index)
 	}
-	return -1
+	return x.search(key)
 }
 
-func (x *listIndex) findHashed(key rowKey) int32 {
+func (x *listIndex) search(key rowKey) int32 {
+	if len(x.keys) <= maxLinearSearchLength {
+		return int32(slices.Index(x.keys, key))
+	}
 	if x.indexes == nil {
 		x.indexes = make(map[rowKey]int32, 2*len(x.keys))
 	}

@@ -118,27 +118,39 @@ func truncate[Element any](list []Element) []Element {
 	return list[:0]
 }
 
-// growByDoubling gives list room for one more element. append grows a long list by only a quarter, which
-// would copy the lists of a large command five times over.
-func growByDoubling[Element any](list []Element) []Element {
-	if len(list) < cap(list) {
-		return list
+// extend lengthens list by one element, whose value is unspecified, and returns it. Filling it there is faster than
+// appending a value, whose copy waits for the stores that built it. append would also grow a long list by only a
+// quarter, and so copy the lists of a large command five times over.
+func extend[Element any](list *[]Element) *Element {
+	length := len(*list)
+	if length == cap(*list) {
+		*list = append(*list, make([]Element, length+1)...)
 	}
-	return slices.Grow(list, len(list)+1)
+	*list = (*list)[:length+1]
+	return &(*list)[length]
 }
 
 func (p *Plan) reset() {
-	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
-	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0
-	p.attributes, p.columns, p.contents = truncate(p.attributes), nil, truncate(p.contents)
+	if cap(p.wallets)|cap(p.items)|cap(p.claims)|cap(p.steps)|cap(p.leaseItemIDs)|cap(p.attributes)|cap(p.contents) > maxReusedPlanLength {
+		p.wallets, p.items, p.claims, p.steps = truncate(p.wallets), truncate(p.items), truncate(p.claims), truncate(p.steps)
+		p.leaseItemIDs, p.attributes, p.contents = truncate(p.leaseItemIDs), truncate(p.attributes), truncate(p.contents)
+	}
+	// Only an assignment of its own stores a list's length without its pointer, which would need a write barrier.
+	p.legs = p.legs[:0]
+	p.wallets = p.wallets[:0]
+	p.items = p.items[:0]
+	p.claims = p.claims[:0]
+	p.steps = p.steps[:0]
+	p.sessions = p.sessions[:0]
+	p.leaseItemIDs = p.leaseItemIDs[:0]
+	p.attributes = p.attributes[:0]
+	p.contents = p.contents[:0]
+	p.creditLimit, p.columns = 0, nil
 	p.vote.reset()
 }
 
 // copyAttributes returns a copy of attributes that is valid until the plan is reused.
 func (p *Plan) copyAttributes(attributes []byte) []byte {
-	if len(attributes) == 0 {
-		return nil
-	}
 	if len(attributes) > cap(p.attributes)-len(p.attributes) {
 		// The earlier copies refer to the full buffer, so a new one need not repeat them.
 		const maxBufferBytes = 256 << 10

@@ -76,10 +76,16 @@ type cargoItem struct {
 }
 
 func (v *vote) reset() {
-	v.createdIDs, v.shipments, v.cargo, v.placements = v.createdIDs[:0], v.shipments[:0], truncate(v.cargo), truncate(v.placements)
-	v.movedItemCount, v.acceptedMoney = 0, v.acceptedMoney[:0]
-	clear(v.views)
-	v.views = v.views[:0]
+	if len(v.views) > 0 || cap(v.cargo)|cap(v.placements) > maxReusedPlanLength {
+		clear(v.views)
+		v.views, v.cargo, v.placements = v.views[:0], truncate(v.cargo), truncate(v.placements)
+	}
+	v.createdIDs = v.createdIDs[:0]
+	v.shipments = v.shipments[:0]
+	v.cargo = v.cargo[:0]
+	v.placements = v.placements[:0]
+	v.acceptedMoney = v.acceptedMoney[:0]
+	v.movedItemCount = 0
 }
 
 // AppendVote appends what the other shards of the command need to know from a yes vote.
