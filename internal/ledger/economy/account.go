@@ -82,10 +82,14 @@ type accountState struct {
 // modify must be called before any change to the account or its trees.
 func (a account) modify() {
 	if !a.state.IsOpen() {
-		// A reserved plan may have held the account since getAccount.
-		a.verifyScalars()
-		a.economy.tracker.ModifyTableRow(&a.state, a.address, a.getSizeBytes())
+		a.openRow()
 	}
+}
+
+func (a account) openRow() {
+	// A reserved plan may have held the account since getAccount.
+	a.verifyScalars()
+	a.economy.tracker.ModifyTableRow(&a.state, a.address, a.getSizeBytes())
 }
 
 func (a *accountState) getSizeBytes() int64 {

@@ -57,7 +57,7 @@ func (m *accountMap) getState(address slab.Address) *accountState {
 }
 
 func (m *accountMap) prefetchEntry(accountID uint64) {
-	cpucache.Prefetch(&m.entries[mixBits(accountID)&uint64(len(m.entries)-1)])
+	cpucache.PrefetchLine(&m.entries[mixBits(accountID)&uint64(len(m.entries)-1)])
 }
 
 // mayContain is safe on any goroutine. It may be wrong while the account's neighbors are being evicted.

@@ -84,7 +84,7 @@ func (m *committer) commitOperations(votes *vote) {
 		case row.hold != holdExclusive || row.ID&placeholderBit != 0:
 		case row.storedVersion == 0:
 			if !row.isGone {
-				local.account.receiveItem(&row.Item, local.isLeased)
+				local.account.receiveItem(&row.Item, row.Container, local.isLeased)
 			}
 		case row.isGone:
 			local.account.deleteItem(row.ID, row.storedVersion)
@@ -125,9 +125,9 @@ func (m *committer) commitStep(planned *step, votes *vote) {
 	case meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:
 		m.commitDrawLocations(local.account, operation.Attributes)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT:
-		votes.visitShipment(planned.operation, 0, 0, func(item Item, _ int) {
-			item.Container, item.Attributes = 0, nil
-			m.addItemEffect(planned.effectType, local, &item).Counterparty = operation.Target
+		votes.visitShipment(planned.operation, 0, 0, func(item *Item, _ uint64, _ int) {
+			added := m.addItemEffect(planned.effectType, local, item)
+			added.ContainerId, added.Attributes, added.Counterparty = 0, nil, operation.Target
 		})
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED:
 		m.commitArrival(planned, local, operation, votes)
@@ -137,12 +137,12 @@ func (m *committer) commitStep(planned *step, votes *vote) {
 }
 
 func (m *committer) commitArrival(planned *step, local *leg, operation *command.Operation, votes *vote) {
-	votes.visitShipment(planned.operation, planned.item.Container, 0, func(item Item, _ int) {
+	votes.visitShipment(planned.operation, planned.item.Container, 0, func(item *Item, containerID uint64, _ int) {
 		if !planned.isForwarded {
-			local.account.receiveItem(&item, local.isLeased)
+			local.account.receiveItem(item, containerID, local.isLeased)
 		}
-		added := m.addItemEffect(planned.effectType, local, &item)
-		added.Counterparty = operation.Account
+		added := m.addItemEffect(planned.effectType, local, item)
+		added.ContainerId, added.Counterparty = containerID, operation.Account
 		if operation.Type == command.OperationSplitItem {
 			added.Type, added.RelatedItemId = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, votes.getSubjectID(operation)
 		}

@@ -70,7 +70,7 @@ type Economy struct {
 
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
 	itemCounters []itemCounter
-	fences       hashtable.Table[hashtable.ID, *fence]
+	fences       hashtable.IDTable[*fence]
 	supply       supplyCounters
 	held         heldRows
 

@@ -46,7 +46,7 @@ func (m *committer) commitImport(actor *leg) {
 			length := columns.AttributeLengths[index]
 			item.Attributes, attributes = attributes[:length], attributes[length:]
 		}
-		actor.account.receiveItem(&item, actor.isLeased)
+		actor.account.receiveItem(&item, item.Container, actor.isLeased)
 		supply.addItemID(item.ID)
 		supply.addChange(supplyChange{asset: itemType, reason: m.command.Reason, amount: item.Quantity})
 	}

@@ -23,8 +23,9 @@ func (i *Item) readFrom(cursor paged.Cursor) {
 	i.ID, i.Container = key.High, key.Low
 }
 
-func (i *Item) makeRecord() *paged.Record {
-	return &paged.Record{Key: paged.Key{High: i.ID, Low: i.Container}, Amount: i.Quantity, Version: i.Version, Type: i.Type, Attributes: i.Attributes}
+func (i *Item) fillRecord(record *paged.Record, containerID uint64) {
+	record.Key.High, record.Key.Low = i.ID, containerID
+	record.Amount, record.Version, record.Type, record.Attributes = i.Quantity, i.Version, i.Type, i.Attributes
 }
 
 // findItem returns the position of itemID, or that at which it would be inserted.
@@ -112,13 +113,13 @@ func (a account) unlinkItem(itemID, containerID uint64) {
 	}
 }
 
-// receiveItem adds item to the account.
+// receiveItem adds item to the account, in containerID instead of item.Container.
 //
 // The item may still have a row: its departure committed elsewhere, and the item came back before that
 // decision arrived here. The departure keeps its exclusive hold until then, so nothing reads the item,
 // its former contents or the item count meanwhile. The old row is kept in the index as displaced, so
 // that the stored rows always equal the sum of the applied effects, which the audit relies on.
-func (a account) receiveItem(item *Item, isCovered bool) {
+func (a account) receiveItem(item *Item, containerID uint64, isCovered bool) {
 	a.modify()
 	cursor, found := a.findItem(item.ID)
 	if found {
@@ -129,7 +130,7 @@ func (a account) receiveItem(item *Item, isCovered bool) {
 		a.setEntry(paged.Record{
 			Key: paged.Key{High: displacedKey, Low: item.ID}, Amount: displaced.Amount, Version: displaced.Version, Type: displaced.Type,
 		})
-		a.removeItem(cursor)
+		a.removeItem(cursor, displaced.Key)
 		cursor, _ = a.findItem(item.ID)
 	}
 	if !a.hasLinks && a.itemCount == paged.PageCapacity {
@@ -138,8 +139,10 @@ func (a account) receiveItem(item *Item, isCovered bool) {
 			a.linkItem(slot.Key.High, slot.Key.Low)
 		}
 	}
-	cursor.Insert(item.makeRecord(), isCovered != a.coversAll)
-	a.linkItem(item.ID, item.Container)
+	var record paged.Record
+	item.fillRecord(&record, containerID)
+	cursor.Insert(&record, isCovered != a.coversAll)
+	a.linkItem(item.ID, containerID)
 	a.itemCount++
 	if isCovered {
 		a.coveredItemCount++
@@ -149,20 +152,19 @@ func (a account) receiveItem(item *Item, isCovered bool) {
 // deleteItem removes itemID, which was reserved at reservedVersion, unless it has come back since.
 func (a account) deleteItem(itemID, reservedVersion uint64) {
 	cursor := a.mustFindItem(itemID)
-	if _, _, version, _, _ := cursor.Fields(); version == reservedVersion {
-		a.removeItem(cursor)
+	if key, _, version, _, _ := cursor.Fields(); version == reservedVersion {
+		a.removeItem(cursor, key)
 	} else {
 		a.deleteEntry(paged.Key{High: displacedKey, Low: itemID})
 	}
 }
 
-func (a account) removeItem(cursor paged.Cursor) {
+// removeItem deletes the item at cursor, which has key.
+func (a account) removeItem(cursor paged.Cursor, key paged.Key) {
 	a.modify()
-	key := cursor.Key()
-	if a.isCovered(cursor) {
+	if wasMarked := cursor.Delete(); wasMarked != a.coversAll {
 		a.coveredItemCount--
 	}
-	cursor.Delete()
 	a.unlinkItem(key.High, key.Low)
 	a.deleteEntry(makeContentsKey(key.High))
 	a.itemCount--
@@ -176,5 +178,7 @@ func (a account) updateItem(item *Item) {
 		a.unlinkItem(item.ID, previousContainer)
 		a.linkItem(item.ID, item.Container)
 	}
-	cursor.Replace(item.makeRecord())
+	var record paged.Record
+	item.fillRecord(&record, item.Container)
+	cursor.Replace(&record)
 }

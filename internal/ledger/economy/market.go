@@ -184,7 +184,7 @@ func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64, c
 	} else {
 		stack.ID = m.economy.assignItemID(local.accountID)
 	}
-	local.account.receiveItem(&stack, local.isLeased)
+	local.account.receiveItem(&stack, containerID, local.isLeased)
 	m.economy.supply.addItemID(stack.ID)
 	m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack).Commodity = commodity
 	return stack.ID

@@ -53,11 +53,14 @@ func (i *Item) appendTo(buffer []byte) []byte {
 	return codec.AppendBytes(buffer, i.Attributes)
 }
 
-func decodeItem(reader *codec.Reader) Item {
-	return Item{
-		ID: reader.Fixed64(), Container: reader.Uint(), Version: reader.Uint(), Quantity: int64(reader.Uint()),
-		Type: uint32(reader.Uint()), Attributes: reader.Bytes(),
-	}
+func (i *Item) decode(reader *codec.Reader) {
+	i.ID, i.Container, i.Version, i.Quantity = reader.Fixed64(), reader.Uint(), reader.Uint(), int64(reader.Uint())
+	i.Type, i.Attributes = uint32(reader.Uint()), reader.Bytes()
+}
+
+func decodeItem(reader *codec.Reader) (item Item) {
+	item.decode(reader)
+	return item
 }
 
 // Append appends the encoding of a voted plan to buffer, for a checkpoint.

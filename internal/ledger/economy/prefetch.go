@@ -105,7 +105,7 @@ func (e *Economy) prefetchParts(resident *accountState, parts accountParts) {
 		}
 	}
 	if parts&partItems != 0 {
-		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(resident.id)-e.slots.First])
+		cpucache.PrefetchLine(&e.itemCounters[command.AccountSlot(resident.id)-e.slots.First])
 		e.pages.GetTree(&resident.items).Prefetch()
 	}
 	if parts&partIndex != 0 {

@@ -52,6 +52,8 @@ type supplyBlock struct {
 	state writeback.State
 	// checksum is the sum of hashCounter.
 	checksum uint64
+	// The padding keeps each counter within one cache line.
+	_        uint64
 	counters [supplyBlockSize]supplyCounter
 }
 
@@ -136,7 +138,7 @@ type supplyCounters struct {
 	changeCount int
 	reader      rows.Reader
 	tracker     *paged.Tracker
-	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
+	blocks      hashtable.IDTable[*supplyBlock]
 	digest      digestRow
 }
 
@@ -148,7 +150,8 @@ func (s *supplyCounters) open(reader rows.Reader, tracker *paged.Tracker) error 
 
 func (s *supplyCounters) getSizeBytes() int64 { return int64(s.blocks.Len()) * supplyBlockBytes }
 
-func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
+// getBlock returns the block id, which it loads if necessary.
+func (s *supplyCounters) getBlock(id supplyBlockID) *supplyBlock {
 	block := s.blocks.Get(id)
 	if block == nil {
 		block = &supplyBlock{id: id}
@@ -156,7 +159,6 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 		block.checksum = block.computeChecksum()
 		s.blocks.Set(id, block)
 	}
-	s.tracker.Modify(&block.state, block, supplyBlockBytes)
 	return block
 }
 
@@ -169,18 +171,24 @@ func (s *supplyCounters) addChange(change supplyChange) {
 
 func (s *supplyCounters) flushChanges() {
 	changes := s.changes[:s.changeCount]
+	if len(changes) == 0 {
+		return
+	}
 	for index := range changes {
 		s.blocks.Prefetch(changes[index].getBlockID())
 	}
+	var blocks [maxSupplyChangeCount]*supplyBlock
 	for index := range changes {
-		if block := s.blocks.Get(changes[index].getBlockID()); block != nil {
-			cpucache.Prefetch(&block.state)
-			cpucache.Prefetch(&block.counters[changes[index].asset%supplyBlockSize])
-		}
+		blocks[index] = s.getBlock(changes[index].getBlockID())
+		cpucache.PrefetchLine(&blocks[index].state)
+		cpucache.PrefetchLine(&blocks[index].counters[changes[index].asset%supplyBlockSize].burned)
 	}
 	for index := range changes {
-		change := &changes[index]
-		block, offset := s.modifyBlock(change.getBlockID()), change.asset%supplyBlockSize
+		change, block := &changes[index], blocks[index]
+		if !block.state.IsOpen() {
+			s.tracker.Modify(&block.state, block, supplyBlockBytes)
+		}
+		offset := change.asset % supplyBlockSize
 		block.checksum -= block.hashCounter(offset)
 		if counter := &block.counters[offset]; change.isBurned {
 			counter.burned.Add(change.amount)
@@ -193,7 +201,9 @@ func (s *supplyCounters) flushChanges() {
 }
 
 func (s *supplyCounters) modifyDigest() *digestRow {
-	s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	if !s.digest.state.IsOpen() {
+		s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	}
 	return &s.digest
 }
 
@@ -223,7 +233,8 @@ func (e *Economy) ResetTotals() {
 		panicCorrupt(err)
 	}
 	for _, id := range ids {
-		block := e.supply.modifyBlock(id)
+		block := e.supply.getBlock(id)
+		e.tracker.Modify(&block.state, block, supplyBlockBytes)
 		clear(block.counters[:])
 		block.checksum = block.computeChecksum()
 	}

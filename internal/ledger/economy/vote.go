@@ -3,7 +3,6 @@ package economy
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -44,6 +43,16 @@ type operationValue struct {
 
 func compareOperations(first, second operationValue) int {
 	return cmp.Compare(first.operation, second.operation)
+}
+
+// sortByOperation sorts values, which are usually in order already.
+func sortByOperation(values []operationValue) {
+	for index := 1; index < len(values); index++ {
+		if values[index].operation < values[index-1].operation {
+			slices.SortFunc(values, compareOperations)
+			return
+		}
+	}
 }
 
 // getItemID returns itemID, or the ID that the operation at the 1-based index creator creates, or 0 if the vote lacks that.
@@ -141,7 +150,9 @@ func (v *vote) mergeFrom(reader *codec.Reader) {
 		itemCount := reader.Count()
 		v.cargo = slices.Grow(v.cargo, itemCount)
 		for range itemCount {
-			v.cargo = append(v.cargo, cargoItem{decodeItem(reader), int(reader.Byte())})
+			cargo := extend(&v.cargo)
+			cargo.decode(reader)
+			cargo.depth = int(reader.Byte())
 		}
 		v.shipments = append(v.shipments, shipment{operation, start, len(v.cargo)})
 	}
@@ -157,9 +168,12 @@ func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
 		return local
 	}
 	v.reset()
-	v.createdIDs, v.placements = append(v.createdIDs, local.createdIDs...), append(v.placements, local.placements...)
-	v.shipments, v.cargo = append(v.shipments, local.shipments...), append(v.cargo, local.cargo...)
-	v.acceptedMoney, v.views = append(v.acceptedMoney, local.acceptedMoney...), append(v.views, local.views...)
+	appendList(&v.createdIDs, local.createdIDs)
+	appendList(&v.placements, local.placements)
+	appendList(&v.shipments, local.shipments)
+	appendList(&v.cargo, local.cargo)
+	appendList(&v.acceptedMoney, local.acceptedMoney)
+	appendList(&v.views, local.views)
 	v.movedItemCount = local.movedItemCount
 	for _, encoded := range remoteVotes {
 		if len(encoded) == 0 {
@@ -170,27 +184,51 @@ func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
 			panicInvariant("vote of %d bytes: %v", len(encoded), reader.Err())
 		}
 	}
-	slices.SortFunc(v.createdIDs, compareOperations)
-	slices.SortFunc(v.acceptedMoney, compareOperations)
-	slices.SortFunc(v.shipments, func(a, b shipment) int { return cmp.Compare(a.operation, b.operation) })
+	sortByOperation(v.createdIDs)
+	sortByOperation(v.acceptedMoney)
+	if len(remoteVotes) > 1 || len(local.shipments) > 0 && len(v.shipments) > len(local.shipments) {
+		slices.SortFunc(v.shipments, func(a, b shipment) int { return cmp.Compare(a.operation, b.operation) })
+	}
 	return v
 }
 
-// visitShipment calls visit for each item that operation sends, each after its container, given the
-// container and the depth of the first item.
-func (v *vote) visitShipment(operation int32, containerID uint64, depth int, visit func(item Item, depth int)) {
-	index := sort.Search(len(v.shipments), func(index int) bool { return v.shipments[index].operation >= operation })
-	if index == len(v.shipments) || v.shipments[index].operation != operation {
-		panicInvariant("no vote has the items of operation %d", operation)
+// appendList appends added, which is usually empty, to list.
+func appendList[Element any](list *[]Element, added []Element) {
+	if len(added) > 0 {
+		*list = append(*list, added...)
 	}
-	for _, cargo := range v.cargo[v.shipments[index].start:v.shipments[index].end] {
-		if cargo.depth == 0 {
-			cargo.Container = containerID
+}
+
+// findShipment returns the cargo of operation.
+func (v *vote) findShipment(operation int32) []cargoItem {
+	low, high := 0, len(v.shipments)
+	for low < high {
+		switch middle := (low + high) >> 1; {
+		case v.shipments[middle].operation < operation:
+			low = middle + 1
+		case v.shipments[middle].operation > operation:
+			high = middle
+		default:
+			return v.cargo[v.shipments[middle].start:v.shipments[middle].end]
+		}
+	}
+	panicInvariant("no vote has the items of operation %d", operation)
+	return nil
+}
+
+// visitShipment calls visit for each item that operation sends, each after its container, given the container and the
+// depth of the first item. visit must use its containerID instead of item.Container, and must not change item.
+func (v *vote) visitShipment(operation int32, containerID uint64, depth int, visit func(item *Item, containerID uint64, depth int)) {
+	shipped := v.findShipment(operation)
+	for index := range shipped {
+		cargo, itemContainerID := &shipped[index], containerID
+		if cargo.depth != 0 {
+			itemContainerID = cargo.Container
 		}
 		if cargo.ID&placeholderBit != 0 {
-			v.visitShipment(int32(cargo.ID&^placeholderBit), cargo.Container, depth+cargo.depth, visit)
+			v.visitShipment(int32(cargo.ID&^placeholderBit), itemContainerID, depth+cargo.depth, visit)
 		} else {
-			visit(cargo.Item, depth+cargo.depth)
+			visit(&cargo.Item, itemContainerID, depth+cargo.depth)
 		}
 	}
 }
@@ -235,8 +273,10 @@ func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots comman
 	for _, sent := range e.decidedVotes.shipments {
 		operation, start := &c.Operations[sent.operation], len(arrivals.cargo)
 		if slots.Contains(command.AccountSlot(operation.Target)) && !slots.Contains(command.AccountSlot(operation.Account)) {
-			e.decidedVotes.visitShipment(sent.operation, 0, 0, func(item Item, depth int) {
-				arrivals.cargo = append(arrivals.cargo, cargoItem{item, depth})
+			e.decidedVotes.visitShipment(sent.operation, 0, 0, func(item *Item, containerID uint64, depth int) {
+				cargo := extend(&arrivals.cargo)
+				cargo.Item, cargo.depth = *item, depth
+				cargo.Container = containerID
 			})
 			arrivals.shipments = append(arrivals.shipments, shipment{sent.operation, start, len(arrivals.cargo)})
 			if operation.ItemOperation != 0 {
@@ -252,13 +292,13 @@ func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots comman
 func (v *vote) checkPlacements(c *command.Command) *meridianv1.Error {
 	itemCount := v.movedItemCount
 	// The votes arrive in any order. An error names the first operation that exceeds the depth.
-	slices.SortFunc(v.placements, compareOperations)
+	sortByOperation(v.placements)
 	for _, placement := range v.placements {
 		if itemCount > command.MaxTransactionItemCount {
 			break
 		}
 		maxDepth := 0
-		v.visitShipment(placement.operation, 0, int(placement.value), func(_ Item, depth int) {
+		v.visitShipment(placement.operation, 0, int(placement.value), func(_ *Item, _ uint64, depth int) {
 			itemCount++
 			maxDepth = max(maxDepth, depth)
 		})

@@ -54,6 +54,24 @@ type slot[K Key, V any] struct {
 	value V
 }
 
+// IDTable is a Table of IDs with faster lookups. Generic code calls Key.Hash indirectly, and these methods inline it.
+type IDTable[V any] struct{ Table[ID, V] }
+
+// Get is Table.Get.
+func (t *IDTable[V]) Get(id ID) (value V) {
+	if t.count == 0 {
+		return value
+	}
+	return t.slots[t.findSlot(id, id.Hash()|occupiedBit)].value
+}
+
+// Prefetch starts to load the slot at which a search for id begins.
+func (t *IDTable[V]) Prefetch(id ID) {
+	if len(t.slots) > 0 {
+		cpucache.PrefetchLine(&t.slots[id.Hash()&uint64(len(t.slots)-1)].value)
+	}
+}
+
 // Len returns the number of entries.
 func (t *Table[K, V]) Len() int { return t.count }
 

@@ -223,14 +223,14 @@ func (b *block) insertSlot(store *Store, index int) *Slot {
 }
 
 // removeSlot deletes the record at index, and returns the part of the checksum that it added.
-func (b *block) removeSlot(store *Store, index int) checksum {
+func (b *block) removeSlot(store *Store, index int) (sum checksum, hadMarkBit bool) {
 	moved := store.slots.Get(b.slots)[index:]
-	sum := b.hashSlot(store, &moved[0])
+	sum, hadMarkBit = b.hashSlot(store, &moved[0]), moved[0].tag&markBit != 0
 	copy(moved, moved[1:])
 	if b.slots.Length--; b.slots.Capacity > 2*b.slots.Length+16 {
 		b.resizeModified(store, b.getRecordCount())
 	}
-	return sum
+	return sum, hadMarkBit
 }
 
 // reserve gives an empty block room for recordCount records with extensionBytes of extensions.

@@ -283,13 +283,15 @@ func (c Cursor) replaceBlock(content block) {
 	*c.getBlock() = content
 }
 
-// Delete removes the record at the cursor.
-func (c Cursor) Delete() {
+// Delete removes the record at the cursor, and returns the result that IsMarked had.
+func (c Cursor) Delete() (wasMarked bool) {
 	b, sum := c.modifyBlock()
-	*sum -= b.removeSlot(c.tree.store, c.index)
+	removedSum, hadMarkBit := b.removeSlot(c.tree.store, c.index)
+	*sum, wasMarked = *sum-removedSum, hadMarkBit && b.markGeneration == c.tree.markGeneration
 	if c.page != nil && c.page.getRecordCount() <= mergeThreshold {
 		c.tree.mergeIntoNext(c.page)
 	}
+	return wasMarked
 }
 
 // mergeIntoNext moves the records of sparse into the next page and deletes sparse, if they fit.
