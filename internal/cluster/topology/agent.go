@@ -147,7 +147,9 @@ func (a *Agent) adoptState(next State) {
 	previous := a.State()
 	baseVersion := previous.Version
 	if supersedes(next, previous) {
-		a.discardState(previous, next)
+		if !a.discardState(previous, next) {
+			return
+		}
 		baseVersion = 0
 	} else if next.Version <= previous.Version || supersedes(previous, next) {
 		return

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -81,10 +82,17 @@ func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.Topolog
 	return false
 }
 
-// discardState reports the replacement of the obsolete State previous with next, and has that saved without delay.
-func (a *Agent) discardState(previous, next State) {
+// discardState reports the replacement of the obsolete State previous with next, and has that saved without delay. It stops the node
+// instead, and returns false, if that has joined the obsolete history: the present one may have given its ID to another.
+func (a *Agent) discardState(previous, next State) bool {
+	self := uint32(a.options.NodeID)
+	if present := next.FindNode(self); present == nil || present.JoinKey != previous.FindNode(self).GetJoinKey() {
+		a.options.Runtime.Fatal(fmt.Errorf("node %d has joined an obsolete history, from old disks of former voters: move its data directory aside, and join again", self))
+		return false
+	}
 	a.options.Logger.Error("replacing a topology of an obsolete history, from old disks of former voters; its changes are lost",
 		"obsolete_version", previous.Version, "present_version", next.Version)
 	a.cache.dueTick = 0
 	a.hasHadLeaderState.Store(false)
+	return true
 }

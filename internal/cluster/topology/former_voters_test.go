@@ -174,3 +174,22 @@ func TestLargeClusterRecoversFromAPowerLoss(t *testing.T) {
 		c.waitUntil(5*time.Second, func(status *meridianv1.ClusterStatus) bool { return status.Available })
 	}
 }
+
+// The present history has given the same ID to another node.
+func TestNodeThatJoinedAnObsoleteHistoryStops(t *testing.T) {
+	c := startFormerVoters(t, 3)
+	response, err := c.sendRequest(0, newJoinRequest(newLocation(9, 3), 9))
+	c.check(err)
+	original := c.nodes[response.CreatedId]
+	var exitError error
+	c.nodes[response.CreatedId] = &testNode{Node: original.Node, location: newLocation(9, 3), initial: c.findAgent().State(), positions: &replica.MemoryPositionStore{}}
+	original.Disk().Wipe()
+	original.OnExit = func(err error) { exitError = err }
+	c.startNode(response.CreatedId)
+	c.RunFor(2 * time.Second)
+	c.startNode(5)
+	c.startNode(6)
+	if c.RunFor(10 * time.Second); exitError == nil || !strings.Contains(exitError.Error(), "node 4 has joined an obsolete history") {
+		t.Errorf("node 4 exited with %v, expected an error about its history", exitError)
+	}
+}

@@ -133,6 +133,9 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 			status.Replicas = append(status.Replicas, &meridianv1.ReplicaStatus{Node: node, Voter: true, Health: meridianv1.ReplicaHealth_REPLICA_HEALTH_UNREACHABLE})
 		}
 	}
+	if leader == nil {
+		b.addLostMajorityWarning(view, status.Replicas)
+	}
 	status.FailuresTolerated = min(
 		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetJoining),
 		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetLeaving))
@@ -330,15 +333,6 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 			"if this disk was not restored from an image, run `meridian node confirm-disk %d`",
 			node.Id, slices.Sorted(maps.Keys(lost)), node.Id)
 	}
-}
-
-// hasLostReplica reports whether node, which is live, no longer has its voter of group.
-func (b *statusBuilder) hasLostReplica(node, group uint32) bool {
-	ownID := findReplicaReport(b.reports[node], group).GetReplicaId()
-	record := b.state.FindGroup(group)
-	return record != nil && slices.ContainsFunc(b.findLatestView(record).GetMembers(), func(member *meridianv1.MemberReport) bool {
-		return getReplicaNode(member.ReplicaId) == node && !member.Learner && member.ReplicaId != ownID
-	})
 }
 
 // replaceInvalidUTF8 makes text, which may be from the flags of a node, valid for a protobuf string.

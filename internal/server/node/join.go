@@ -25,8 +25,10 @@ import (
 
 const (
 	joinAttemptTimeout = 2 * requestTimeout
-	minJoinRetryDelay  = 10 * time.Millisecond
-	maxJoinRetryDelay  = time.Second
+	// minSeedTimeout is how long each seed has for its first answer in the first round. It doubles after a round with a timeout, up to joinAttemptTimeout.
+	minSeedTimeout    = time.Second
+	minJoinRetryDelay = 10 * time.Millisecond
+	maxJoinRetryDelay = time.Second
 	// joinTimeout lets the nodes of a new cluster be started before its first node. It does not limit the wait for the other nodes.
 	joinTimeout = 5 * time.Minute
 	// joinNonceFileName exists from a node's first attempt to join until it has an identity.
@@ -63,14 +65,14 @@ func (p *process) joinCluster(ctx context.Context, seeds []string, token string)
 	}
 	request, deadline := p.newJoinRequest(joinKey, seeds), monotonic.GetTime()+joinTimeout
 	var reportWait sync.Once
-	warningTime := monotonic.GetTime()
+	warningTime, seedTimeout := monotonic.GetTime(), minSeedTimeout
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		var lastError error
-		foreignCount := 0
+		foreignCount, hasTimedOut := 0, false
 		for _, seed := range seeds {
 			startTime := monotonic.GetTime()
-			identity, err := requestJoin(ctx, seed, token, request)
-			for ; status.Code(err) == codes.Aborted; identity, err = requestJoin(ctx, seed, token, request) {
+			identity, err := requestJoin(ctx, seed, token, request, seedTimeout)
+			for ; status.Code(err) == codes.Aborted; identity, err = requestJoin(ctx, seed, token, request, joinAttemptTimeout) {
 				reportWait.Do(func() { p.logger.Info(awaitingFormationMessage, "cause", status.Convert(err).Message()) })
 				deadline = monotonic.GetTime() + joinTimeout
 			}
@@ -82,6 +84,7 @@ func (p *process) joinCluster(ctx context.Context, seeds []string, token string)
 				delay = minJoinRetryDelay
 			}
 			lastError = fmt.Errorf("join through %s: %s", seed, status.Convert(err).Message())
+			hasTimedOut = hasTimedOut || status.Code(err) == codes.DeadlineExceeded
 			if isOtherCluster(err) {
 				// A stale DNS record may lead there, while the other seeds are right.
 				foreignCount++
@@ -92,6 +95,9 @@ func (p *process) joinCluster(ctx context.Context, seeds []string, token string)
 		}
 		if monotonic.GetTime() >= deadline {
 			return nil, lastError
+		}
+		if hasTimedOut {
+			seedTimeout = min(2*seedTimeout, joinAttemptTimeout)
 		}
 		if now := monotonic.GetTime(); now-warningTime >= maxJoinRetryDelay {
 			p.logger.Warn("cannot join yet", "error", lastError)
@@ -111,7 +117,8 @@ func isOtherCluster(err error) bool {
 	return strings.Contains(err.Error(), auth.ErrOtherCluster.Error())
 }
 
-func requestJoin(ctx context.Context, seed, token string, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
+// requestJoin gives seed seedTimeout for the check of the binary, which needs no other node, and so shows whether the seed hangs.
+func requestJoin(ctx context.Context, seed, token string, request *meridianv1.JoinRequest, seedTimeout time.Duration) (*meridianv1.NodeIdentity, error) {
 	connection, err := auth.DialSeed(seed, token)
 	if err != nil {
 		return nil, err
@@ -120,7 +127,9 @@ func requestJoin(ctx context.Context, seed, token string, request *meridianv1.Jo
 	ctx, cancel := context.WithTimeout(ctx, joinAttemptTimeout)
 	defer cancel()
 	membership := meridianv1.NewMembershipClient(connection)
-	if err := verifyJoin(ctx, membership, request.Binary); err != nil {
+	verifyContext, cancelVerify := context.WithTimeout(ctx, seedTimeout)
+	defer cancelVerify()
+	if err := verifyJoin(verifyContext, membership, request.Binary); err != nil {
 		return nil, err
 	}
 	return membership.Join(ctx, request)
