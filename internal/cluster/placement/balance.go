@@ -39,24 +39,31 @@ func (p *planner) balance(r role, followsLoad bool) (hasMoved bool) {
 	})
 	slices.SortStableFunc(sources, func(a, b *node) int { return cmp.Compare(r.getLoad(b), r.getLoad(a)) })
 	for _, source := range sources {
-		hasMoved = moveBestShard(r, source, followsLoad) || hasMoved
+		hasMoved = p.moveBestShard(r, source, followsLoad) || hasMoved
 	}
 	// A chain moves more shards, so it waits until nothing else moves.
 	if hasMoved || r.isMoving() {
 		return hasMoved
 	}
-	search := chainSearch{role: r, steps: map[*node]chainStep{}}
-	return slices.ContainsFunc(sources, func(origin *node) bool { return r.getCount(origin)-2 >= minCount && search.moveChain(origin) })
+	search := chainSearch{role: r, steps: map[*node]chainStep{}, unvisited: slices.Clone(p.candidates)}
+	for _, origin := range sources {
+		if r.getCount(origin)-2 >= minCount && search.moveChain(origin) {
+			if hasMoved = true; r.isMoving() {
+				break
+			}
+		}
+	}
+	return hasMoved
 }
 
 // moveBestShard makes the move from source that leaves the lowest load on the more loaded of its two nodes, if there is one.
-func moveBestShard(r role, source *node, followsLoad bool) (hasMoved bool) {
+func (p *planner) moveBestShard(r role, source *node, followsLoad bool) (hasMoved bool) {
 	var bestShard *group
 	var bestTarget *node
 	sourceLoad, bestLoad := r.getLoad(source), math.Inf(1)
 	for _, g := range r.listMovableShards(source) {
 		rate, mayFollowLoad := r.getRate(g), followsLoad && !g.IsCoolingDown && r.isWorthMoving(g, source)
-		target := r.findTarget(g, source, sourceLoad-countMargin-shardLoad, func(n *node) bool {
+		target := r.findTarget(g, source, sourceLoad-countMargin-shardLoad-rate*p.minLoadFactor, func(n *node) bool {
 			load := r.getLoad(n) + getWeight(rate, n)
 			return hasFewerShards(r, n, source) && load < sourceLoad-countMargin || mayFollowLoad && load < getLoadLimit(r, source)
 		})
@@ -97,6 +104,8 @@ type chainSearch struct {
 	role
 	// steps has an element for each visited node. A search skips those that one from a more loaded origin has visited.
 	steps map[*node]chainStep
+	// unvisited includes every candidate that a later step can reach.
+	unvisited []*node
 }
 
 // moveChain searches breadth first, and reports whether it found and made a chain that leaves every node below the load of origin.
@@ -106,6 +115,7 @@ func (s *chainSearch) moveChain(origin *node) bool {
 	}
 	s.steps[origin] = chainStep{}
 	maxLoad := s.getLoad(origin) - countMargin
+	s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool { return !n.IsHealthy || s.getLoad(n) >= maxLoad })
 	for queue := []*node{origin}; len(queue) > 0; queue = queue[1:] {
 		n, load := queue[0], s.getLoad(queue[0])
 		if n != origin {
@@ -139,13 +149,16 @@ func (s *chainSearch) isInChain(g *group, n *node) bool {
 
 // visitTargets visits and returns the unvisited nodes below maxLoad that could take g from source.
 func (s *chainSearch) visitTargets(g *group, source *node, maxLoad float64) (targets []*node) {
-	for _, n := range s.listTargets(g) {
+	for _, n := range s.listTargets(g, s.unvisited) {
 		if s.getLoad(n) >= maxLoad || !s.canMove(g, source, n) {
 			continue
 		}
 		if _, isVisited := s.steps[n]; !isVisited {
 			s.steps[n], targets = chainStep{g, source}, append(targets, n)
 		}
+	}
+	if len(targets) > 0 {
+		s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool { return slices.Contains(targets, n) })
 	}
 	return targets
 }

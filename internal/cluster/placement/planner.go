@@ -14,7 +14,9 @@ type planner struct {
 	// candidates holds the nodes that may get a replica, the least loaded first.
 	candidates []*node
 	sites      siteTable
-	decisions  []Decision
+	// minLoadFactor is the least of any node.
+	minLoadFactor float64
+	decisions     []Decision
 }
 
 // node is a Node with the totals of the shards that are placed on it.
@@ -44,13 +46,14 @@ type replica struct {
 }
 
 func newPlanner(cluster Cluster) *planner {
-	p := &planner{Cluster: cluster, nodes: make([]*node, len(cluster.Nodes)), groups: make([]*group, len(cluster.Groups))}
+	p := &planner{Cluster: cluster, nodes: make([]*node, len(cluster.Nodes)), groups: make([]*group, len(cluster.Groups)), minLoadFactor: 1}
 	racks, meanCoreCount := map[string]int{}, getMeanCoreCount(cluster.Nodes)
 	for index, input := range cluster.Nodes {
 		n := &node{Node: input, rack: internName(racks, input.Rack), loadFactor: 1}
 		if n.CoreCount > 0 {
 			n.loadFactor = meanCoreCount / float64(n.CoreCount)
 		}
+		p.minLoadFactor = min(p.minLoadFactor, n.loadFactor)
 		if p.nodes[index] = n; n.IsActive && n.CanTakeReplicas {
 			p.candidates = append(p.candidates, n)
 		}

@@ -15,8 +15,8 @@ type role interface {
 	isWorthMoving(g *group, source *node) bool
 	// canMove reports whether target could take g from source.
 	canMove(g *group, source, target *node) bool
-	// listTargets returns a superset of the nodes for which canMove is true.
-	listTargets(g *group) []*node
+	// listTargets returns the nodes of g for a leader, and otherwise candidates.
+	listTargets(g *group, candidates []*node) []*node
 	// findTarget returns the best node with a load below maxLoad that isEligible accepts and could take g from source now, or nil.
 	findTarget(g *group, source *node, maxLoad float64, isEligible func(*node) bool) *node
 	move(g *group, source, target *node, reason string)
@@ -45,7 +45,7 @@ func (leaderRole) canMove(g *group, source, target *node) bool {
 	return target != source && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
 }
 
-func (leaderRole) listTargets(g *group) []*node {
+func (leaderRole) listTargets(g *group, _ []*node) []*node {
 	nodes := make([]*node, len(g.replicas))
 	for index, r := range g.replicas {
 		nodes[index] = r.node
@@ -66,11 +66,12 @@ func (r leaderRole) move(g *group, _, target *node, reason string) { r.moveLeade
 
 type replicaRole struct{ *planner }
 
-func (replicaRole) getName() string              { return "replicas" }
-func (replicaRole) getCount(n *node) int         { return len(n.shards) }
-func (replicaRole) getLoad(n *node) float64      { return n.getReplicaLoad() }
-func (replicaRole) getRate(g *group) float64     { return g.Load.SustainedRate }
-func (r replicaRole) listTargets(*group) []*node { return r.candidates }
+func (replicaRole) getName() string          { return "replicas" }
+func (replicaRole) getCount(n *node) int     { return len(n.shards) }
+func (replicaRole) getLoad(n *node) float64  { return n.getReplicaLoad() }
+func (replicaRole) getRate(g *group) float64 { return g.Load.SustainedRate }
+
+func (replicaRole) listTargets(_ *group, candidates []*node) []*node { return candidates }
 
 func (r replicaRole) isMoving() bool {
 	return slices.ContainsFunc(r.candidates, func(n *node) bool { return n.IsHealthy && n.incomingCount > 0 })
