@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // Class is the admission class of a call. Each class has its own share of every queue.
@@ -70,8 +71,10 @@ type Call struct {
 	Deadline time.Duration
 	// Payload is an encoded command.Command. Nobody modifies it after Submit.
 	Payload []byte
-	Sink    Sink
-	Token   uint64
+	// RequestLookup belongs to the leader that admits the call, which logs it before the command if it is not nil.
+	RequestLookup *history.RequestLookup
+	Sink          Sink
+	Token         uint64
 }
 
 // Submitter accepts calls: a Router for any slot, or a Server for its own.

@@ -3,6 +3,7 @@ package shardserver
 import (
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -24,6 +25,7 @@ func (s *Server) startManifestProposals() {
 
 func (s *Server) proposeManifest() {
 	s.postAfter(manifestProposalInterval, s.proposeManifest)
+	s.history.SetLeader(s.leadership != 0)
 	if proposal, isNew := s.history.ProposeArchiveManifest(); isNew {
 		// The first slot stays with the shard in a split.
 		query := command.Command{Type: command.TypeQuery, Barrier: command.BarrierArchiveManifest, Slot: s.shard.Slots().First, Payload: proposal.Append(nil)}
@@ -41,7 +43,11 @@ func (discardingSink) DeliverReply(uint64, routing.Status, []byte) {}
 
 // logManifestProposal answers the query c, which has command.BarrierArchiveManifest.
 func (s *Server) logManifestProposal(call routing.Call, c *command.Command) {
-	s.proposer.addEncodedInput(appendInput(nil, inputArchiveManifest, c.Payload))
+	reader := codec.NewReader(c.Payload)
+	// The proposer may have learned of the switch to version 5 first.
+	if proposal := history.ReadArchiveManifest(&reader); !proposal.HasRuns() || s.ClusterVersion() >= clusterversion.Version5 {
+		s.proposer.addEncodedInput(appendInput(nil, inputArchiveManifest, c.Payload))
+	}
 	s.replies.add(call, routing.StatusAnswered)
 }
 

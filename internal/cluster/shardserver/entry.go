@@ -55,6 +55,8 @@ const (
 	inputArchiveManifest inputType = 21
 	// inputDigest holds digestFlags.
 	inputDigest inputType = 22
+	// inputRequestLookup holds a history.RequestLookup for the next command, from command.EntryVersion6 on.
+	inputRequestLookup inputType = 30
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -78,6 +80,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputPing:             payloadNumber,
 	inputDigest:           payloadNumber,
 	inputArchiveManifest:  payloadBytes,
+	inputRequestLookup:    payloadBytes,
 	inputLatestTime:       payloadNumber,
 	inputRevokeCredential: payloadNumber,
 }
@@ -225,6 +228,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.SetLatestTime(int64(reader.Uint()))
 	case inputArchiveManifest:
 		return s.applyManifestProposal(reader.Bytes())
+	case inputRequestLookup:
+		return s.history.SetRequestLookup(reader.Bytes())
 	case inputPing:
 		s.shard.PingShard(command.ShardID(reader.Uint()))
 	case inputRevokeCredential:

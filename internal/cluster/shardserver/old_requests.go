@@ -1,12 +1,16 @@
 package shardserver
 
 import (
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // archiveRetryMs is the delay after which a caller should retry if the archive is unavailable.
@@ -14,8 +18,8 @@ const archiveRetryMs = 1000
 
 // requestLookup is the sink of the query that looks for the result of a call before it is logged.
 //
-// Every replica checks a logged request ID for a duplicate, and must wait for the archive if it has deleted
-// that record. So the leader answers such a call itself, and a slow or unavailable archive delays only that call.
+// Every replica checks a logged request ID for a duplicate on its apply queue, where a read of a disk or of the archive would
+// delay all actions. So the leader answers a repeat itself, and logs any other call with what it has found.
 type requestLookup struct {
 	server  *Server
 	call    routing.Call
@@ -31,28 +35,60 @@ func (l *requestLookup) makeQuery() routing.Call {
 	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Caller: l.call.Caller, Deadline: l.call.Deadline, Payload: payload, Sink: l}
 }
 
-// replaceOldRequests returns calls with a query in place of each whose result some replica may have only in the archive.
-func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
-	if !s.history.UsesArchive() {
+// logsRequestLookups reports whether the shard's entries may have inputRequestLookup.
+func (s *Server) logsRequestLookups() bool { return s.ClusterVersion() >= clusterversion.Version5 }
+
+// screenRequests returns calls with a query in place of each whose request ID may be in an old part of the history, and with
+// the routing.Call.RequestLookup of the others. It copies calls only to change one.
+func (s *Server) screenRequests(calls []routing.Call) []routing.Call {
+	logsLookups := s.logsRequestLookups()
+	if !logsLookups && !s.history.UsesArchive() {
 		return calls
 	}
-	now, replaced := s.options.Runtime.WallTime(), make([]routing.Call, len(calls))
+	now, screened := s.options.Runtime.WallTime(), calls
 	for index, call := range calls {
-		replaced[index] = call
-		if requestID, hasID := command.PeekRequestID(call.Payload); !hasID || s.history.IsRecentRequest(command.PeekHeader(call.Payload).Actor, requestID, now) {
+		requestID, hasID := command.PeekRequestID(call.Payload)
+		if !hasID {
+			continue
+		}
+		var mayLog bool
+		if actor := command.PeekHeader(call.Payload).Actor; logsLookups {
+			call.RequestLookup, mayLog = s.history.ScreenRequest(actor, requestID, now)
+		} else {
+			mayLog = s.history.IsRecentRequest(actor, requestID, now)
+		}
+		if mayLog && call.RequestLookup == nil {
+			continue
+		}
+		if &screened[0] == &calls[0] {
+			screened = slices.Clone(calls)
+		}
+		if screened[index] = call; mayLog {
 			continue
 		}
 		if lookup := (&requestLookup{server: s, call: call}); lookup.command.Decode(call.Payload) == nil {
-			replaced[index] = lookup.makeQuery()
+			screened[index] = lookup.makeQuery()
 		}
 	}
-	return replaced
+	return screened
 }
 
-// captureRepeatState sets requestLookup.state if call is such a query. A sealed shard refuses the repeats that need it,
-// and a restored one has yet to revoke its sessions, so both execute them.
-func (s *Server) captureRepeatState(call routing.Call) {
+// appendCall appends the inputs of call to entry.
+func appendCall(entry []byte, call *routing.Call) []byte {
+	if call.RequestLookup != nil {
+		var buffer [64]byte
+		entry = appendInput(entry, inputRequestLookup, call.RequestLookup.Append(buffer[:0]))
+	}
+	return appendInput(entry, inputCommand, call.Payload)
+}
+
+// captureRepeatState sets requestLookup.state if call is such a query, which reads view. A sealed shard refuses the repeats
+// that need it, and a restored one has yet to revoke its sessions, so both execute them.
+func (s *Server) captureRepeatState(call routing.Call, view *history.View) {
 	if lookup, isLookup := call.Sink.(*requestLookup); isLookup {
+		if s.logsRequestLookups() {
+			lookup.call.RequestLookup = view.StartRequestLookup(lookup.command.Actor, lookup.command.RequestID)
+		}
 		if lookup.state = (shard.RepeatState{}); !s.lifecycle.isSealed && !s.lifecycle.isRestored {
 			lookup.state, lookup.slotMap = s.shard.CaptureRepeatState(&lookup.command), s.shard.SlotMap()
 		}
@@ -75,7 +111,9 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		l.server.submitCalls([]routing.Call{l.makeQuery()})
 		return
 	default:
-		response = l.state.MakeResponse(&l.command, records)
+		if response = l.state.MakeResponse(&l.command, records); response == nil {
+			l.call.RequestLookup = l.call.RequestLookup.WithRecords(records)
+		}
 		l.server.addUnknownShards(response.GetSession(), l.slotMap)
 	}
 	if response == nil {

@@ -120,7 +120,7 @@ func newProposer(server *Server) *proposer {
 }
 
 // Submit implements routing.Submitter.
-func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.replaceOldRequests(calls)) }
+func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.screenRequests(calls)) }
 
 func (s *Server) submitCalls(calls []routing.Call) {
 	p := s.proposer
@@ -313,7 +313,7 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 		entry = appendInput(entry, inputPacket, packet)
 	}
 	for index := range calls {
-		entry = appendInput(entry, inputCommand, calls[index].Payload)
+		entry = appendCall(entry, &calls[index])
 	}
 	entry = convertSyntheticEntry(entry)
 	p.control, p.packets = p.control[:0], slices.Delete(p.packets, 0, packetCount)

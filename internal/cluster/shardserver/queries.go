@@ -70,8 +70,9 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 		if c.Barrier == command.BarrierAccount && s.shard.HasReservations(c.Actor) {
 			return false
 		}
-		s.captureRepeatState(call)
-		s.runQueries(s.captureSource(), call)
+		source := s.captureSource()
+		s.captureRepeatState(call, source.History)
+		s.runQueries(source, call)
 	}
 	return true
 }

@@ -2,14 +2,15 @@ package shardserver
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/storage/history"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // newLookupCluster returns a cluster whose shard 1 looks requests up before it logs them, and an account of that shard.
@@ -97,15 +98,32 @@ func TestLeaderExecutesActionUnderTheArchivedIDOfASessionWithoutReadingTheArchiv
 	}
 }
 
-// Only the leader has the record from its lookup. Every other replica reads it.
-func TestKnownIssueActionUnderTheIDOfASessionReadsItsRecordOnTheApplyQueue(t *testing.T) {
-	c, location := newLookupCluster(t)
+func TestFollowerExecutesActionUnderTheArchivedIDOfASessionWithoutReadingTheArchive(t *testing.T) {
+	c := newTestCluster(t)
+	c.runtime.ClusterVersion().Raise(clusterversion.Latest, clusterversion.Latest)
+	archive, group := &history.Archive{Store: objectMap{}, IsRedundant: true}, c.groups[1]
+	c.reopenFirstShard(history.Options{Archive: archive, SegmentBytes: 4096}, true)
+	location := c.newAccount(c.slotMap.Ranges[0].Slots)
 	open, mint := c.newOpenRequest(location), c.newMint(location, location)
 	c.execute(open)
-	mint.GetAction().RequestId = open.GetOpenSession().RequestId
-	var violation error
-	if _, isLogged := c.sendOnce(mint, mint.GetAction().RequestId); isLogged {
-		violation = errors.New("the log has a request ID with an earlier record, which each replica reads even if it is in the archive")
+	for range 3 {
+		c.archiveFirstSegments(archive, location)
 	}
-	knownissue.ExpectFailure(t, violation)
+	// The follower starts from the leader's files, and has no archive.
+	c.reopenFirstShard(history.Options{Archive: archive}, false)
+	options := group.server.options
+	options.History.Archive = nil
+	_, err := vfs.Clone(c.fs, c.fs, getDirectory(1), "follower")
+	if err == nil {
+		group.follower, _, err = Open(options, 1, "follower", nil, &testGroup{queue: group.queue})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	mint.GetAction().RequestId = open.GetOpenSession().RequestId
+	c.execute(mint)
+	c.execute(c.newMint(location, location))
+	if count := group.follower.Stats().CommittedCount; count != 2 {
+		t.Errorf("the follower has committed %d actions, expected 2", count)
+	}
 }

@@ -21,7 +21,7 @@ type memoryBudget struct {
 
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
-		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes / 64,
+		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes * 5 / 64,
 		heapGoalBytes: limitBytes * 7 / 8, limitBytes: limitBytes, feedBytes: int(limitBytes / 4),
 	}
 }

@@ -2,12 +2,10 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -24,6 +22,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// minLocalSegmentCount keeps the records that most queries and repeated requests read on the local disk.
 	minLocalSegmentCount = 2
+	// maxConcurrentCallCount lets a page of 50 records take one round trip.
+	maxConcurrentCallCount = 96
 )
 
 // Config says where and how a node archives its history.
@@ -66,10 +66,6 @@ type Object struct {
 
 // IsBucketURL reports whether location names an S3-compatible store instead of a directory.
 func IsBucketURL(location string) bool { return strings.Contains(location, "://") }
-
-func newContentReader(content []byte) *io.SectionReader {
-	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
-}
 
 // newTruncationError describes cause, the error of a read that found the object's end before endOffset.
 func newTruncationError(endOffset int64, cause error) error {
@@ -114,7 +110,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		return nil, fmt.Errorf("--archive: %w", err)
 	}
 	archiver.Archive = &history.Archive{
-		Store: store, IsRedundant: config.IsRedundant,
+		Store: store, IsRedundant: config.IsRedundant, MaxConcurrentCallCount: maxConcurrentCallCount,
 		ListObjectNames: func(prefix string) (names []string, _ error) {
 			objects, err := store.ListObjectsWithPrefix(prefix)
 			for _, object := range objects {

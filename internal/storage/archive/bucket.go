@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/dovetailforge/meridian/internal/base/dial"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // A call times out once it has made no progress for requestTimeout, plus the time that its content takes at
@@ -29,7 +30,8 @@ const (
 	minBytesPerSecond = 1 << 20
 	maxAttemptCount   = 3
 	// dialTimeout ends a dial that has outlasted its request.
-	dialTimeout = 30 * time.Second
+	dialTimeout            = 30 * time.Second
+	maxIdleConnectionCount = 2 * maxConcurrentCallCount
 )
 
 // bucketStore is a Store in a bucket of an S3-compatible store.
@@ -57,6 +59,8 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 		return nil, fmt.Errorf("%q: %w", location, err)
 	}
 	transport.DialContext = dial.Dialer{Timeout: dialTimeout}.DialContext
+	// A query that had to open its connections would pay for their handshakes.
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	client, err := minio.New(parsed.Host, &minio.Options{
 		Creds: selectCredentials(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
 		Transport: transport,
@@ -120,7 +124,7 @@ func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
 func (b *bucketStore) CreateObject(name string, content []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	err := b.uploadObject(name, newContentReader(content), options)
+	err := b.uploadObject(name, history.NewContentReader(content), options)
 	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -48,7 +49,7 @@ func (d *directoryStore) PutObject(name string, content *io.SectionReader) error
 
 // CreateObject implements Store.
 func (d *directoryStore) CreateObject(name string, content []byte) error {
-	return d.writeObject(name, newContentReader(content), os.Link)
+	return d.writeObject(name, history.NewContentReader(content), os.Link)
 }
 
 // writeObject writes a temporary file, to which publish gives the object's name.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
-	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
 // ErrArchiveUnavailable is wrapped by the error of a read that needs the archive and cannot get a
@@ -31,6 +31,12 @@ var ErrTruncatedObject = errors.New("the object is truncated")
 // errDamagedObject is the ErrArchiveUnavailable of an object that was read, and is truncated or has a wrong page.
 var errDamagedObject = fmt.Errorf("%w", ErrArchiveUnavailable)
 
+// errMissingObject is the ErrArchiveUnavailable of an object that the store does not have.
+var errMissingObject = fmt.Errorf("%w", ErrArchiveUnavailable)
+
+// maxBatchBytes bounds the segments of one log that are archived, or dropped, concurrently.
+const maxBatchBytes = DefaultSegmentBytes
+
 // maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
 const maxRequestLeadMs = 100
 
@@ -40,6 +46,11 @@ type ObjectStore interface {
 	PutObject(name string, content *io.SectionReader) error
 	// ReadObject copies length bytes of an object, from offset on, to output.
 	ReadObject(name string, offset, length int64, output io.Writer) error
+}
+
+// NewContentReader returns content as an argument of ObjectStore.PutObject.
+func NewContentReader(content []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 }
 
 // ObjectSyncer is an ObjectStore in which an object can be read before its writer has made it durable.
@@ -52,7 +63,8 @@ type ObjectSyncer interface {
 //
 // An object is named after its segment's number and SHA-256 digest. The replicas of a shard, and both
 // halves of a split, have identical segments, so they share objects without any coordination. A receipt
-// file beside the segment holds the digest once the object has been read back. The indexes stay local.
+// file beside the segment holds the digest once the object has been read back. If the archive is redundant, the indexes
+// and those digests follow (indexArchiver), so that a replica keeps no file for old history.
 type Archive struct {
 	Store ObjectStore
 	// ListObjectNames returns the names in Store that start with prefix. It blocks.
@@ -65,6 +77,11 @@ type Archive struct {
 	// WaitBeforeRetry blocks for a while after a duplicate check or an Open has failed with err, which wraps
 	// ErrArchiveUnavailable. It returns false if the node is stopping.
 	WaitBeforeRetry func(err error) bool
+	// MaxConcurrentCallCount is the number of calls of Store that one query, or one step of Advance, makes at a time.
+	// With 0 they run one after another on the caller's goroutine.
+	MaxConcurrentCallCount int
+	// RunNodeBytes and RunPartBytes, if they are not 0, replace the sizes of new archived runs' nodes and objects, for tests.
+	RunNodeBytes, RunPartBytes int
 
 	// logs is the set of open logs.
 	logs        sync.Map
@@ -75,20 +92,21 @@ type Archive struct {
 type archiveProgress struct {
 	// mutex is held while the counts and the files that they describe change, or are exported.
 	mutex sync.Mutex
-	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
-	archivedCount, droppedCount atomic.Uint64
-	// redundantPageCount is that of the last confirmed state. An Open would take any further deletion for damage.
-	redundantPageCount atomic.Uint64
+	// archiveCounts describes these.
+	archivedCount, droppedCount, firstReceipt atomic.Uint64
+	// redundantPageCount and catalogedPageCount are of the last confirmed state. An Open would take any further deletion for damage.
+	redundantPageCount, catalogedPageCount atomic.Uint64
 	// checkedCount is the number of receipts that repairReceipts has checked.
 	checkedCount atomic.Uint64
 	// presentCount, which belongs to Advance, is the number of segments that storeMissingObject has checked.
 	presentCount uint64
+	index        indexArchiver
 }
 
 // getCounts does not block. Without the mutex, a segment may be dropped meanwhile.
 func (p *archiveProgress) getCounts() archiveCounts {
-	droppedCount := p.droppedCount.Load()
-	return archiveCounts{p.archivedCount.Load(), droppedCount}
+	firstReceipt, droppedCount := p.firstReceipt.Load(), p.droppedCount.Load()
+	return archiveCounts{p.archivedCount.Load(), droppedCount, firstReceipt}
 }
 
 // getFirstLocalPage returns the first page that is not only in the archive. It is safe on any goroutine.
@@ -128,17 +146,20 @@ func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int
 		return false
 	}
 	key := makeRequestKey(actor, requestID[:])
-	l.mutex.Lock()
-	runs := l.version.runs
-	l.mutex.Unlock()
-	return !slices.ContainsFunc(runs, func(listed *run) bool { return listed.mayContain(indexRequest, key, key) })
+	current := l.publishedVersion.Load()
+	mayContain := func(listed *run) bool { return listed.mayContain(indexRequest, key, key) }
+	return !slices.ContainsFunc(current.runs, mayContain) && !slices.ContainsFunc(current.archived, mayContain)
 }
 
-// Advance archives one segment, and deletes or fetches one, in each log that has one that is due. It reports whether
-// it did any of these. It blocks, and is not safe for concurrent use.
+// Advance does one step of what is due in each log: it archives, deletes or fetches segments, and does the same for the
+// indexes. It reports whether it did any of these. It blocks, and is not safe for concurrent use.
 func (a *Archive) Advance() (hasAdvanced bool, err error) {
-	for key := range a.logs.Range {
-		log := key.(*Log)
+	for _, log := range a.listLogs() {
+		if log.isClosed.Load() {
+			log.releaseIndexJobs()
+			a.logs.Delete(log)
+			continue
+		}
 		a.ProgressCount.Add(1)
 		isAdvanced, logError := log.advanceArchive()
 		if errors.Is(logError, platform.ErrCorrupt) {
@@ -151,158 +172,81 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 	return hasAdvanced, err
 }
 
+// listLogs returns the logs in the order in which they were opened.
+func (a *Archive) listLogs() (logs []*Log) {
+	for key := range a.logs.Range {
+		logs = append(logs, key.(*Log))
+	}
+	slices.SortFunc(logs, func(left, right *Log) int { return cmp.Compare(left.id, right.id) })
+	return logs
+}
+
 func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	if err := l.repairReceipts(); err != nil {
 		return false, err
 	}
-	if hasAdvanced, err = l.storeMissingObject(); err != nil {
-		return false, err
-	}
-	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
-	if number := progress.archivedCount.Load(); number < sealedCount {
-		digest, err := l.storeSegment(number)
-		if err == nil {
-			err = l.changeArchiveProgress(&progress.archivedCount, func() error { return l.writeReceipt(number, digest) })
+	for _, step := range []func() (bool, error){l.storeMissingObject, l.archiveSegments, l.advanceIndex, l.dropSegments, l.dropIndex, l.fetchDroppedFiles} {
+		isAdvanced, err := step()
+		if hasAdvanced = hasAdvanced || isAdvanced; err != nil {
+			return hasAdvanced, err
 		}
-		if err != nil {
-			return false, err
-		}
-		hasAdvanced = true
-	}
-	droppableCount := min(progress.archivedCount.Load(), l.getDroppableCount(progress.redundantPageCount.Load()))
-	if number := progress.droppedCount.Load(); number < droppableCount {
-		// The receipt may be old, or from another archive, so the object is verified again.
-		digest, err := l.storeSegment(number)
-		if err == nil {
-			err = l.changeArchiveProgress(&progress.droppedCount, func() error { return l.dropSegment(number, digest) })
-		}
-		return hasAdvanced || err == nil, err
-	}
-	if l.shouldFetchSegment() {
-		err := l.fetchSegment()
-		return hasAdvanced || err == nil, err
 	}
 	return hasAdvanced, nil
 }
 
-// changeArchiveProgress runs change and increments count, unless the log is closed. Both write to the local disk, so
-// an error stops the node, unless it is transient or reports damage.
+func (l *Log) archiveSegments() (hasAdvanced bool, err error) {
+	return l.advanceSegmentCount(&l.archiveProgress.archivedCount, l.confirmedSegmentCount.Load(), l.writeReceipt)
+}
+
+// dropSegments verifies each object again, because its receipt may be old, or from another archive.
+func (l *Log) dropSegments() (hasAdvanced bool, err error) {
+	progress := &l.archiveProgress
+	return l.advanceSegmentCount(&progress.droppedCount, min(progress.archivedCount.Load(), l.getDroppableCount(progress.redundantPageCount.Load())), l.dropSegment)
+}
+
+// advanceSegmentCount stores a batch of the segments from count up to endNumber. For each it then calls change, and increments count.
+func (l *Log) advanceSegmentCount(count *atomic.Uint64, endNumber uint64, change func(number uint64, digest []byte) error) (hasAdvanced bool, err error) {
+	first := count.Load()
+	digests := make([][]byte, l.getBatchCount(endNumber-min(endNumber, first)))
+	err = l.archive.runConcurrently(len(digests), func(index int) (err error) {
+		digests[index], err = l.storeSegment(first + uint64(index))
+		return err
+	})
+	for index := 0; err == nil && index < len(digests); index++ {
+		err = l.changeArchiveProgress(count, func() error { return change(first+uint64(index), digests[index]) })
+	}
+	return count.Load() != first, err
+}
+
+// getBatchCount returns how many of dueCount segments one step takes.
+func (l *Log) getBatchCount(dueCount uint64) uint64 {
+	return min(dueCount, max(1, min(uint64(l.archive.MaxConcurrentCallCount), maxBatchBytes/pageBytes/l.segments.pagesPerSegment)))
+}
+
+// changeArchiveProgress runs change, increments count and syncs the directory, as changeArchiveFiles.
 func (l *Log) changeArchiveProgress(count *atomic.Uint64, change func() error) error {
+	return l.changeArchiveFiles(func() error {
+		if err := change(); err != nil {
+			return err
+		}
+		count.Add(1)
+		return l.directory.sync()
+	})
+}
+
+// changeArchiveFiles runs change, unless the log is closed. It writes to the local disk, so an error stops the node, unless
+// it is transient or reports damage.
+func (l *Log) changeArchiveFiles(change func() error) error {
 	l.archiveProgress.mutex.Lock()
 	defer l.archiveProgress.mutex.Unlock()
 	if l.isClosed.Load() {
 		return fs.ErrClosed
 	}
 	err := change()
-	if err == nil {
-		count.Add(1)
-		err = l.directory.sync()
-	}
 	if diskio.IsTransient(err) || errors.Is(err, platform.ErrCorrupt) {
 		return err
 	}
 	return l.reportError(err)
-}
-
-func makeObjectName(number uint64, digest []byte) string {
-	return makeFileName(number, fmt.Sprintf("-%x%s", digest, segmentSuffix))
-}
-
-// storeSegment returns the digest of a local segment, once it has read back an equal object.
-func (l *Log) storeSegment(number uint64) ([]byte, error) {
-	file, err := l.directory.openFile(makeSegmentName(number))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	throttle := l.maintenance.NewThrottle(l.getArchiveUrgency)
-	source := throttledReader{file, throttle, &l.archive.ProgressCount}
-	digest, err := l.hashSegment(source, number)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", makeSegmentName(number), err)
-	}
-	name, size := makeObjectName(number, digest), int64(l.segments.pagesPerSegment)*pageBytes
-	if l.archive.verifyObject(name, size, digest, throttle) == nil {
-		if syncer, needsSync := l.archive.Store.(ObjectSyncer); needsSync {
-			err = syncer.SyncObject(name)
-		}
-	} else if err = l.archive.Store.PutObject(name, io.NewSectionReader(verifiedReader{source, number * l.segments.pagesPerSegment}, 0, size)); err == nil {
-		err = l.archive.verifyObject(name, size, digest, throttle)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("archive object %s: %w", name, err)
-	}
-	return digest, nil
-}
-
-// getArchiveUrgency rises with each two segments that wait for their copy or for their deletion.
-func (l *Log) getArchiveUrgency() int {
-	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
-	finishedCount := progress.archivedCount.Load()
-	if l.archive.IsRedundant {
-		finishedCount = min(finishedCount, progress.droppedCount.Load()+l.archive.LocalSegmentCount)
-	}
-	return int(sealedCount-min(finishedCount, sealedCount)) / 2
-}
-
-type throttledReader struct {
-	source        io.ReaderAt
-	throttle      *pacing.Throttle
-	progressCount *atomic.Uint64
-}
-
-func (r throttledReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	r.throttle.AddBytes(len(buffer))
-	r.progressCount.Add(1)
-	return r.source.ReadAt(buffer, offset)
-}
-
-type throttledWriter struct {
-	output        io.Writer
-	throttle      *pacing.Throttle
-	progressCount *atomic.Uint64
-}
-
-func (w throttledWriter) Write(data []byte) (int, error) {
-	w.throttle.AddBytes(len(data))
-	w.progressCount.Add(1)
-	return w.output.Write(data)
-}
-
-// hashSegment returns the digest of a segment whose pages all have the right checksum.
-func (l *Log) hashSegment(file io.ReaderAt, number uint64) ([]byte, error) {
-	hash, buffer, pageCount := sha256.New(), make([]byte, ioChunkBytes), l.segments.pagesPerSegment
-	for first := uint64(0); first < pageCount; first += ioChunkBytes / pageBytes {
-		chunk := buffer[:min(ioChunkBytes, (pageCount-first)*pageBytes)]
-		if err := readExactly(file, chunk, int64(first)*pageBytes); err != nil {
-			return nil, err
-		}
-		if err := verifyPages(chunk, number*pageCount+first); err != nil {
-			return nil, err
-		}
-		hash.Write(chunk)
-	}
-	return hash.Sum(nil), nil
-}
-
-func verifyPages(pages []byte, firstPage uint64) error {
-	for index := range len(pages) / pageBytes {
-		if _, err := decodePage(pages[index*pageBytes:][:pageBytes], firstPage+uint64(index)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *Archive) verifyObject(name string, size int64, digest []byte, throttle *pacing.Throttle) error {
-	hash := sha256.New()
-	if err := a.Store.ReadObject(name, 0, size, throttledWriter{hash, throttle, &a.ProgressCount}); err != nil {
-		return err
-	}
-	if actual := hash.Sum(nil); !bytes.Equal(actual, digest) {
-		return fmt.Errorf("the stored content has digest %x", actual)
-	}
-	return nil
 }
 
 func (l *Log) writeReceipt(number uint64, digest []byte) error {
@@ -328,11 +272,20 @@ func (d directory) readReceipt(number uint64) (digest []byte, err error) {
 	return receipt[sealBytes:], err
 }
 
+// readReceiptSegment returns the object that the receipt with number names.
+func (l *Log) readReceiptSegment(number uint64) (archivedSegment, error) {
+	digest, err := l.directory.readReceipt(number)
+	if err != nil {
+		return archivedSegment{}, fmt.Errorf("%s: %w", makeReceiptName(number), err)
+	}
+	return archivedSegment{number * l.segments.pagesPerSegment, l.segments.pagesPerSegment, digest}, nil
+}
+
 // dropSegment deletes the local file of a segment, if its receipt leads to the object with digest.
 func (l *Log) dropSegment(number uint64, digest []byte) error {
-	if recorded, err := l.directory.readReceipt(number); err != nil {
-		return fmt.Errorf("%s: %w", makeReceiptName(number), err)
-	} else if !bytes.Equal(recorded, digest) {
+	if recorded, err := l.readReceiptSegment(number); err != nil {
+		return err
+	} else if !bytes.Equal(recorded.digest, digest) {
 		return fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt)
 	}
 	// The receipt's own sync may have failed for a transient cause, or not have run.
@@ -343,54 +296,15 @@ func (l *Log) dropSegment(number uint64, digest []byte) error {
 	return l.directory.fs.Remove(l.directory.getPath(makeSegmentName(number)))
 }
 
-// openSegmentFile opens the local file of a segment, or the object of a dropped one.
-func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
+// openSegmentFile opens the local file of a segment, or returns errSegmentDropped.
+func (l *Log) openSegmentFile(number uint64) (vfs.File, error) {
+	if number < l.archiveProgress.droppedCount.Load() {
+		return nil, errSegmentDropped
+	}
 	file, err := l.directory.openFile(makeSegmentName(number), vfs.RandomReadsOption)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return file, err
-	}
 	// usesFile waits for a deletion that is in progress.
-	if number >= l.archiveProgress.droppedCount.Load() && l.usesFile(storedFile{number: number, suffix: segmentSuffix}) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) && !l.usesFile(storedFile{number: number, suffix: segmentSuffix}) {
+		return nil, errSegmentDropped
 	}
-	digest, err := l.directory.readReceipt(number)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("the file is missing, and %s: %w", makeReceiptName(number), err)
-	case l.archive == nil:
-		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has no --archive", ErrArchiveUnavailable)
-	}
-	return archivedSegment{l.archive, makeObjectName(number, digest), number * l.segments.pagesPerSegment}, nil
+	return file, err
 }
-
-// archivedSegment is a segmentFile in an object store.
-type archivedSegment struct {
-	archive   *Archive
-	name      string
-	firstPage uint64
-}
-
-// ReadAt reads whole pages. It verifies them, so that a damaged object is not taken for a corrupt
-// replica: all replicas share the object, and rebuilding one would not help.
-func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := s.archive.readLimiter.beginRead(); err != nil {
-		return 0, err
-	}
-	defer s.archive.readLimiter.endRead()
-	output := bytes.NewBuffer(make([]byte, 0, len(buffer)+bytes.MinRead))
-	err := s.archive.Store.ReadObject(s.name, offset, int64(len(buffer)), output)
-	cause := ErrArchiveUnavailable
-	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {
-		cause, err = errDamagedObject, verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
-	} else if errors.Is(err, ErrTruncatedObject) {
-		cause = errDamagedObject
-	}
-	if err != nil {
-		return 0, fmt.Errorf("%w: object %s: %s", cause, s.name, err.Error())
-	}
-	return len(buffer), nil
-}
-
-func (archivedSegment) Close() error { return nil }
-
-func (archivedSegment) Prefetch(_, _ int64) error { return nil }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -11,11 +12,12 @@ import (
 // unknownPageCount is the inheritedPageCount of a state of an earlier release.
 const unknownPageCount = math.MaxUint64
 
-// ArchiveManifest says which part of a shard's history a replica may lack. A missing segment beyond it is damage.
+// ArchiveManifest says which part of a shard's history a replica may lack, and where the archive has it. A missing file beyond
+// it is damage.
 //
 // It is replicated. A replica proposes what it knows (ProposeArchiveManifest), every replica merges that at the same
 // entry of the shard's log (MergeArchiveManifest), and each state holds the result. One count only rises and the other
-// only falls, so proposals may be repeated, delayed and reordered. They count pages, which are the same on all replicas
+// only falls, and a run only replaces runs that it covers, so proposals may be repeated, delayed and reordered. They count pages, which are the same on all replicas
 // whatever the size of their segments. See journal/archive-manifest.md.
 type ArchiveManifest struct {
 	// redundantPageCount is the prefix that a replica has verified in a redundant archive, and is due to delete.
@@ -23,21 +25,62 @@ type ArchiveManifest struct {
 	// inheritedPageCount is the prefix that every replica lacked when it opened the files of an earlier release. Those
 	// do not tell a deleted segment from a lost one, but a segment that one replica still has was not meant to be lost.
 	inheritedPageCount uint64
+	// runs cover the first pages without a gap, with all their indexes and their catalog. A proposal has at most one. The
+	// slice is never changed.
+	runs []*archivedRun
+}
+
+// HasRuns reports whether m needs cluster version 5.
+func (m ArchiveManifest) HasRuns() bool { return len(m.runs) > 0 }
+
+// getCatalogedPageCount returns the number of pages that the runs cover.
+func (m ArchiveManifest) getCatalogedPageCount() uint64 {
+	if len(m.runs) == 0 {
+		return 0
+	}
+	return m.runs[len(m.runs)-1].endAddress.getPageNumber()
+}
+
+// findReplacedRuns returns the indexes of the runs that added would replace, and whether it adds pages or replaces several.
+func (m ArchiveManifest) findReplacedRuns(added *archivedRun) (first, end int, isAccepted bool) {
+	countRunsUpTo := func(address recordAddress) (count int, isBoundary bool) {
+		index := slices.IndexFunc(m.runs, func(listed *archivedRun) bool { return listed.endAddress == address })
+		return index + 1, index >= 0 || address == 0
+	}
+	first, isAccepted = countRunsUpTo(added.firstAddress)
+	if added.endAddress.getPageNumber() > m.getCatalogedPageCount() {
+		return first, len(m.runs), isAccepted
+	}
+	end, _ = countRunsUpTo(added.endAddress)
+	return first, end, isAccepted && end-first > 1
+}
+
+func (m ArchiveManifest) acceptsRun(added *archivedRun) bool {
+	_, _, isAccepted := m.findReplacedRuns(added)
+	return isAccepted
 }
 
 // Append appends the encoding of m to buffer.
 func (m ArchiveManifest) Append(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, m.redundantPageCount), m.inheritedPageCount)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, m.redundantPageCount), m.inheritedPageCount)
+	for _, listed := range m.runs {
+		buffer = listed.appendTo(buffer)
+	}
+	return buffer
 }
 
-// ReadArchiveManifest reads what Append wrote.
+// ReadArchiveManifest reads what Append wrote, up to the end of reader.
 func ReadArchiveManifest(reader *codec.Reader) ArchiveManifest {
-	return ArchiveManifest{redundantPageCount: reader.Uint(), inheritedPageCount: reader.Uint()}
+	m := ArchiveManifest{redundantPageCount: reader.Uint(), inheritedPageCount: reader.Uint()}
+	for reader.Len() > 0 {
+		m.runs = append(m.runs, readArchivedRun(reader))
+	}
+	return m
 }
 
 // WithoutInheritedLimit returns the proposal m without its claim that some replica has the old segments.
 func (m ArchiveManifest) WithoutInheritedLimit() ArchiveManifest {
-	return ArchiveManifest{m.redundantPageCount, unknownPageCount}
+	return ArchiveManifest{m.redundantPageCount, unknownPageCount, m.runs}
 }
 
 // getDroppablePageCount returns the number of pages that need no local file.
@@ -47,7 +90,13 @@ func (m ArchiveManifest) getDroppablePageCount() uint64 {
 
 // merge returns m with what proposal adds, for a log that has pageCount pages.
 func (m ArchiveManifest) merge(proposal ArchiveManifest, pageCount uint64) ArchiveManifest {
-	return ArchiveManifest{max(m.redundantPageCount, min(proposal.redundantPageCount, pageCount)), min(m.inheritedPageCount, proposal.inheritedPageCount, pageCount)}
+	m.redundantPageCount, m.inheritedPageCount = max(m.redundantPageCount, min(proposal.redundantPageCount, pageCount)), min(m.inheritedPageCount, proposal.inheritedPageCount, pageCount)
+	for _, added := range proposal.runs {
+		if first, end, isAccepted := m.findReplacedRuns(added); isAccepted && added.endAddress.getPageNumber() <= pageCount {
+			m.runs = slices.Concat(m.runs[:first], []*archivedRun{added}, m.runs[end:])
+		}
+	}
+	return m
 }
 
 // MayProposeArchiveManifest reports whether ProposeArchiveManifest can have a proposal, now or later.
@@ -62,26 +111,35 @@ func (l *Log) ProposeArchiveManifest() (proposal ArchiveManifest, isNew bool) {
 		// Replicas delete at different times, so what one still has says nothing about the others.
 		counts := l.archiveProgress.getCounts()
 		dueCount := max(counts.droppedCount, l.getDroppableCount(counts.archivedCount*l.segments.pagesPerSegment))
-		proposal = ArchiveManifest{dueCount * l.segments.pagesPerSegment, unknownPageCount}
+		proposal = ArchiveManifest{redundantPageCount: dueCount * l.segments.pagesPerSegment, inheritedPageCount: unknownPageCount}
 	}
 	manifest := l.getArchiveManifest()
-	return proposal, proposal.redundantPageCount > manifest.redundantPageCount || proposal.inheritedPageCount < manifest.inheritedPageCount
+	if finished := l.archiveProgress.index.proposal.Load(); finished != nil && manifest.acceptsRun(finished) {
+		proposal.runs = []*archivedRun{finished}
+	}
+	return proposal, proposal.HasRuns() || proposal.redundantPageCount > manifest.redundantPageCount || proposal.inheritedPageCount < manifest.inheritedPageCount
 }
 
 // MergeArchiveManifest applies the proposal of any replica, and reports damage if this one lacks a segment beyond the
 // result. It returns true if the deletions of several segments now wait for a state with that result. A single one
 // is left to the next periodic checkpoint, or each segment would cost a checkpoint on all replicas at once.
 func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
-	l.mutex.Lock()
-	previous := l.archiveManifest
-	l.archiveManifest = previous.merge(proposal, l.tail.pageNumber)
-	merged := l.archiveManifest
-	l.mutex.Unlock()
+	previous := l.getArchiveManifest()
+	merged := previous.merge(proposal, l.tail.pageNumber)
+	l.setArchiveManifest(merged)
 	if err := l.checkDroppedSegments(); err != nil {
 		l.reportDamage(fmt.Errorf("history %s: %w", l.directory.path, err))
 	}
 	confirmedCount := l.getDroppableCount(l.archiveProgress.redundantPageCount.Load())
-	return merged != previous && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
+	return merged.redundantPageCount != previous.redundantPageCount && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
+}
+
+func (l *Log) setArchiveManifest(manifest ArchiveManifest) {
+	var archived []*run
+	for _, listed := range manifest.runs {
+		archived = append(archived, l.openArchivedRun(listed))
+	}
+	l.updateVersion(func(next *version) { l.archiveManifest, next.archived = manifest, archived })
 }
 
 func (l *Log) getArchiveManifest() ArchiveManifest {

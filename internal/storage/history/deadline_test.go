@@ -91,12 +91,12 @@ func TestReadsWaitForABusyArchiveButNotForAnUnresponsiveOne(t *testing.T) {
 	const readCount = 2 * MaxArchiveReadCount
 	for latency, expectedFailureCount := range map[time.Duration]int32{40 * time.Millisecond: 0, time.Minute: readCount - MaxArchiveReadCount} {
 		synctest.Test(t, func(t *testing.T) {
-			segment := archivedSegment{archive: &Archive{Store: slowStore{latency: latency}}}
+			archive := &Archive{Store: slowStore{latency: latency}}
 			var reads sync.WaitGroup
 			var failureCount atomic.Int32
 			for range readCount {
 				reads.Go(func() {
-					if _, err := segment.ReadAt(nil, 0); errors.Is(err, ErrArchiveUnavailable) {
+					if err := archive.runReads(1, func(int) error { return archive.readObject("", nil, 0) }); errors.Is(err, ErrArchiveUnavailable) {
 						failureCount.Add(1)
 					}
 				})

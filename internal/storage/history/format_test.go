@@ -111,7 +111,7 @@ func FuzzReadPages(f *testing.F) {
 
 // FuzzReadRun searches a run whose checksums are right and whose nodes and summary are arbitrary.
 func FuzzReadRun(f *testing.F) {
-	summary := (&runSummary{trees: [indexCount]tree{{maxKey: 9, endNode: 2, height: 1}}}).encode(0)
+	summary := (&runSummary{trees: [treeCount]tree{{maxKey: 9, endNode: 2, height: 1}}}).encode(0)
 	f.Add([]byte{0, 0, 0, 0, 0, 0, 2, 0, 5, 2, 1, 2}, summary[:len(summary)-summaryLengthBytes], uint64(5))
 	f.Fuzz(func(t *testing.T, nodes, summary []byte, key uint64) {
 		data := make([]byte, 4*nodeBytes)

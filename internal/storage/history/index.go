@@ -31,8 +31,17 @@ const (
 	// indexLate has the late records, by timestamp.
 	indexLate Index = 6
 
-	// indexCount is the number of trees in a run, which stores them in the order of these values.
+	// indexCount is the number of indexes in a memtable.
 	indexCount Index = 7
+
+	// indexRequestFilter is not a tree, but the nodes of a run's filter of the keys with unorderedRequestBit.
+	indexRequestFilter Index = 7
+	// indexTime and indexSegment are only in archived runs. catalog.go describes their postings.
+	indexTime    Index = 8
+	indexSegment Index = 9
+
+	// treeCount is the number of trees in a run, which stores them in the order of these values.
+	treeCount Index = 10
 )
 
 // GetImportKey returns the key of itemID in IndexImport. 64 consecutive IDs share a key.
@@ -53,6 +62,7 @@ const (
 	// the keys of the runs. Any other ID's key is a hash with unorderedRequestBit set.
 	requestHashBits     = 20
 	unorderedRequestBit = 1 << 63
+	maxOrderedTime      = unorderedRequestBit >> requestHashBits
 )
 
 func makeRequestKey(actor uint64, requestID []byte) uint64 {
@@ -60,7 +70,7 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 	binary.LittleEndian.PutUint64(input[:], actor)
 	copy(input[8:], requestID)
 	hash := xxh3.Hash(input[:])
-	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < unorderedRequestBit>>requestHashBits {
+	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < maxOrderedTime {
 		return uint64(milliseconds)<<requestHashBits | hash%(1<<requestHashBits)
 	}
 	return unorderedRequestBit | hash

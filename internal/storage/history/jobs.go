@@ -115,10 +115,9 @@ func (l *Log) releaseFiles() {
 	// What is not synced is not needed, so the error does not matter.
 	_ = l.writer.close()
 	if l.archive != nil {
-		// The mutex waits for a change of the directory that is in progress.
+		// The mutex waits for a change of the directory that is in progress. The next Advance releases the log.
 		l.archiveProgress.mutex.Lock()
-		l.archive.logs.Delete(l)
-		l.archiveProgress.mutex.Unlock()
+		defer l.archiveProgress.mutex.Unlock()
 	}
 	l.segments.closeFiles(true)
 	l.updateVersion(func(next *version) { next.runs, next.memtables = nil, nil })

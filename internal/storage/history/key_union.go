@@ -8,6 +8,9 @@ import (
 // unionBatchLength addresses of a key are read from an index at a time.
 const unionBatchLength = 16
 
+// preloadedKeyCount keys are searched in the archived runs at a time.
+const preloadedKeyCount = 16
+
 // keyAddress is a posting that visitKeys has read. isLastRead is true if its key may have lower addresses that are unread.
 type keyAddress struct {
 	posting
@@ -27,7 +30,12 @@ func (v *View) visitKeys(index Index, keys []uint64, bound recordAddress, minTim
 			return count < unionBatchLength
 		})
 	}
-	for _, key := range keys {
+	for position, key := range keys {
+		if position%preloadedKeyCount == 0 {
+			if err := v.preloadArchivedKeys(index, keys[position:min(len(keys), position+preloadedKeyCount)], bound, *minTimestamp); err != nil {
+				return err
+			}
+		}
 		if err := readBatch(posting{key, bound}, func(added keyAddress) { pending = append(pending, added) }); err != nil {
 			return err
 		}

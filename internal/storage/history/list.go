@@ -16,6 +16,9 @@ const (
 const (
 	// maxReadAheadCount bounds the records whose pages List requests from the disk at once.
 	maxReadAheadCount = 64
+	// extraArchivedPageCount more pages than the listing needs are read from the archive at once, since it has to pass over
+	// the records after Selection.Before, and to see one that is older than its last. Each further batch costs a round trip.
+	extraArchivedPageCount = 14
 	// minDiskReadDuration separates a read of the disk from one of the page cache.
 	minDiskReadDuration = 60 * time.Microsecond
 )
@@ -68,7 +71,9 @@ type lister struct {
 	examinedCount int
 	// pending holds addresses that are not examined yet, and that the listing needs if all are accepted.
 	pending []recordAddress
-	err     error
+	// archivedPageCount is the number of dropped pages in pending.
+	archivedPageCount int
+	err               error
 }
 
 // List returns the newest committed records of selection.
@@ -101,15 +106,32 @@ func (v *View) List(selection Selection) (Listing, error) {
 
 // addAddress reports whether the search has to go on.
 func (l *lister) addAddress(address recordAddress) bool {
+	isArchived := address.getPageNumber() < l.reader.view.log.getFirstLocalPage()
+	if isArchived && l.archivedPageCount == 0 && !l.examinePending() {
+		return false
+	}
+	if isArchived && (len(l.pending) == 0 || l.pending[len(l.pending)-1].getPageNumber() != address.getPageNumber()) {
+		l.archivedPageCount++
+	}
 	l.pending = append(l.pending, address)
-	return len(l.pending) < min(l.Limit-len(l.listing.Entries), maxReadAheadCount) || l.examinePending()
+	neededCount := min(l.Limit-len(l.listing.Entries), maxReadAheadCount)
+	// A complete listing usually ends at the next address, and must not depend on more of the archive than that.
+	if isArchived && neededCount > 0 {
+		return l.archivedPageCount < neededCount+extraArchivedPageCount || l.examinePending()
+	}
+	return len(l.pending) < neededCount || l.examinePending()
 }
 
 // examinePending reports whether the search has to go on. A player's records are in different pages, and once one
 // of them is not cached, the older ones are not either. Their reads then overlap instead of taking turns.
 func (l *lister) examinePending() bool {
 	log, addresses, isPrefetched := l.reader.view.log, l.pending, false
-	l.pending = l.pending[:0]
+	hasArchivedPages := l.archivedPageCount > 0
+	if l.pending, l.archivedPageCount = l.pending[:0], 0; hasArchivedPages {
+		if isPrefetched, l.err = true, l.reader.preloadArchivedPages(addresses); l.err != nil {
+			return false
+		}
+	}
 	for index, address := range addresses {
 		startTime := log.runtime.MonotonicTime()
 		if !l.examineRecord(address) {

@@ -13,7 +13,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/digest"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
@@ -64,6 +63,8 @@ type Log struct {
 	reportDamage        func(error)
 	// inheritedPageCount is what the log lacked when it opened a state of an earlier release, or else unknownPageCount.
 	inheritedPageCount uint64
+	// publishedVersion is version, for the readers that need no file of it.
+	publishedVersion atomic.Pointer[version]
 	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
 	sealedTimestamp atomic.Int64
 
@@ -74,6 +75,7 @@ type Log struct {
 	freezePostingCount int
 	freezePageNumber   uint64
 	recentRequests     recentRequests
+	lookup             loggedLookup
 	// freezesAtSync is true from an Open that read the archive until the next Sync, whose state opens without it.
 	freezesAtSync bool
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
@@ -152,24 +154,6 @@ func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAd
 		l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
 	}
 	return isLate
-}
-
-// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first. If a
-// record is only in the archive, it waits for the archive, since every replica must get the same answer.
-// After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
-func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridianv1.TransactionRecord {
-	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
-		return nil
-	}
-	l.initializeView(&l.requestView)
-	defer l.requestView.Close()
-	l.requestView.waitsForArchive = true
-	records, err := l.requestView.FindRequest(actor, requestID)
-	if err != nil {
-		l.runtime.Fatal(err)
-		panic(err)
-	}
-	return records
 }
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.

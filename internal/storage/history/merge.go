@@ -23,9 +23,15 @@ type merge struct {
 	// pinned keeps the files of inputs open.
 	pinned *version
 	writer *runWriter
-	// iterators has the inputs with postings left in the writer's index, newest first.
+	// The output has the postings of the inputs from firstAddress up to its own endAddress.
+	firstAddress recordAddress
+	// catalog has the sorted postings of the trees that the inputs lack.
+	catalog [treeCount][]posting
+	// iterators has the inputs with postings left in the writer's index, newest first. failed is the one whose last read failed.
 	iterators []*runIterator
+	failed    *runIterator
 	buffers   []byte
+	keys      []uint64
 }
 
 // startMerges starts a merge for each sequence of mergeWidth idle runs of one level.
@@ -49,6 +55,8 @@ func (l *Log) selectMerge() *merge {
 			start = index + 1
 		case candidate.level != runs[start].level:
 			start = index
+		case index+1-start == mergeWidth && !l.mayMergeRuns(start, index):
+			start++
 		case index+1-start == mergeWidth:
 			inputs := runs[start : index+1]
 			for _, input := range inputs {
@@ -105,25 +113,43 @@ func (l *Log) runMergeStep(current *merge) (isComplete bool, err error) {
 		}
 		current.buffers = make([]byte, len(current.inputs)*ioChunkBytes/4)
 	}
-	if len(current.iterators) == 0 {
-		if err := current.startTree(); err != nil {
+	return current.runStep()
+}
+
+// runStep writes up to mergeStepPostingCount postings. After a failed read of the archive it can be called again.
+func (m *merge) runStep() (isComplete bool, err error) {
+	if len(m.iterators) == 0 {
+		if err := m.startTree(); err != nil {
+			m.iterators = nil
 			return false, err
 		}
 	}
-	if err := current.copyPostings(); err != nil || len(current.iterators) > 0 {
+	if err := m.copyPostings(); err != nil || len(m.iterators) > 0 {
 		return false, err
 	}
-	if current.writer.finishTree(); current.writer.index < indexCount {
+	for _, added := range m.catalog[m.writer.index] {
+		m.writer.addPosting(added)
+	}
+	if m.writer.finishTree(); m.writer.index < treeCount {
 		return false, nil
 	}
-	return true, current.writer.finishRun()
+	return true, m.writer.finishRun()
 }
 
-func (m *merge) startTree() error {
+func (m *merge) startTree() (err error) {
+	sourceIndex, hasPostings := m.writer.getSourceIndex()
+	if !hasPostings {
+		return nil
+	}
 	bufferBytes := len(m.buffers) / len(m.inputs)
 	for index, input := range slices.Backward(m.inputs) {
-		source := &input.trees[m.writer.index]
+		source := &input.trees[sourceIndex]
 		iterator := &runIterator{run: input, nextNode: source.firstNode, endNode: source.endNode, buffer: m.buffers[index*bufferBytes:][:bufferBytes]}
+		if m.writer.index == indexRequestFilter && source.firstNode < source.endNode {
+			if iterator.nextNode, err = input.findLeaf(indexRequest, posting{unorderedRequestBit, maxAddress}, readBlocking); err != nil {
+				return err
+			}
+		}
 		if iterator.readNext() {
 			m.iterators = append(m.iterators, iterator)
 		} else if iterator.err != nil {
@@ -136,15 +162,26 @@ func (m *merge) startTree() error {
 // copyPostings copies one step's postings. The runs cover disjoint addresses, so among equal keys the
 // newest run goes first.
 func (m *merge) copyPostings() error {
-	var keys [mergeWidth]uint64
-	for index, iterator := range m.iterators {
-		keys[index] = iterator.current.key
+	if failed := m.failed; failed != nil && !failed.readNext() {
+		if failed.err != nil {
+			return failed.err
+		}
+		m.iterators = slices.DeleteFunc(m.iterators, func(iterator *runIterator) bool { return iterator == failed })
 	}
+	keys := m.keys[:0]
+	for _, iterator := range m.iterators {
+		keys = append(keys, iterator.current.key)
+	}
+	m.keys, m.failed = keys, nil
+	// The postings of a catalog do not hold addresses.
+	isCatalog, addressCount := m.writer.index > indexRequestFilter, m.writer.run.endAddress-m.firstAddress
 	for count := 0; count < mergeStepPostingCount && len(m.iterators) > 0; {
 		first, maxKey := findMinimum(keys[:len(m.iterators)])
 		iterator, hasNext := m.iterators[first], true
 		for ; hasNext && iterator.current.key <= maxKey && count < mergeStepPostingCount; count++ {
-			m.writer.addPosting(iterator.current)
+			if iterator.current.address-m.firstAddress < addressCount || isCatalog {
+				m.writer.addPosting(iterator.current)
+			}
 			hasNext = iterator.readNext()
 		}
 		if hasNext {
@@ -152,6 +189,7 @@ func (m *merge) copyPostings() error {
 			continue
 		}
 		if iterator.err != nil {
+			m.failed = iterator
 			return iterator.err
 		}
 		m.iterators = slices.Delete(m.iterators, first, first+1)
@@ -180,15 +218,21 @@ func (l *Log) installMerge(finished *merge) error {
 	l.updateVersion(func(next *version) {
 		start := slices.Index(next.runs, finished.inputs[0])
 		next.runs = slices.Replace(next.runs, start, start+len(finished.inputs), finished.writer.run)
-		for _, input := range finished.inputs {
-			if input.lastSequence < max(1, l.confirmedSequence) {
-				unlisted = append(unlisted, input)
-			} else {
-				l.obsoleteRuns = append(l.obsoleteRuns, input)
-			}
-		}
+		unlisted = l.retireRuns(finished.inputs)
 	})
 	return l.deleteRuns(unlisted)
+}
+
+// retireRuns takes runs that have left the version, and returns those that no state lists. The caller holds l.mutex.
+func (l *Log) retireRuns(runs []*run) (unlisted []*run) {
+	for _, retired := range runs {
+		if retired.lastSequence < max(1, l.confirmedSequence) {
+			unlisted = append(unlisted, retired)
+		} else {
+			l.obsoleteRuns = append(l.obsoleteRuns, retired)
+		}
+	}
+	return unlisted
 }
 
 // deleteRuns unlinks the files of runs. Views that still use them have them open.

@@ -118,7 +118,6 @@ func newLog(options Options, opened state) *Log {
 		version:           new(version).acquire(),
 		sequence:          opened.sequence,
 		confirmedSequence: opened.sequence,
-		archiveManifest:   opened.archiveManifest,
 	}
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
@@ -129,7 +128,7 @@ func newLog(options Options, opened state) *Log {
 	}
 	// Logs with equal load would otherwise write all their runs at the same times.
 	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
-	l.recentRequests = newRecentRequests(max(filterWordBytes, l.getBucketCount()))
+	l.recentRequests.allocateGenerations(max(filterWordBytes, l.getBucketCount()))
 	l.segments.pagesPerSegment, l.segments.openFile = opened.pagesPerSegment, l.openSegmentFile
 	l.freezePageNumber = l.getFreezePageNumber(0)
 	l.writer = segmentWriter{directory: l.directory, pagesPerSegment: opened.pagesPerSegment}
@@ -138,7 +137,10 @@ func newLog(options Options, opened state) *Log {
 	copy(l.tail.buffer.data, opened.heldPage)
 	l.tail.pageNumber = opened.pageCount
 	l.tail.openPage = page{minTimestamp: math.MaxInt64, payload: l.tail.getEmptyPayload()}
-	l.updateVersion(func(next *version) { next.memtables = []*memtable{l.memtable} })
+	l.updateVersion(func(next *version) {
+		next.memtables, next.firstLocalAddress = []*memtable{l.memtable}, opened.firstLocalAddress
+	})
+	l.setArchiveManifest(opened.archiveManifest)
 	return l
 }
 
@@ -152,6 +154,9 @@ func (l *Log) restoreState(opened state) error {
 	if err := l.tail.restoreOpenPage(opened.openPage); err != nil {
 		return err
 	}
+	for _, listed := range opened.archiveManifest.runs {
+		l.recentRequests.forgetKeys(listed.requests.maxOrderedKey)
+	}
 	var indexedAddress recordAddress
 	for _, number := range opened.runNumbers {
 		listed, err := l.openRun(number)
@@ -159,7 +164,7 @@ func (l *Log) restoreState(opened state) error {
 			return fmt.Errorf("%s: %w", makeRunName(number), err)
 		}
 		listed.lastSequence, indexedAddress = opened.sequence, listed.endAddress
-		l.recentRequests.maxForgottenKey = max(l.recentRequests.maxForgottenKey, listed.requests.maxOrderedKey)
+		l.recentRequests.forgetKeys(listed.requests.maxOrderedKey)
 		l.lastRunNumber.Store(max(l.lastRunNumber.Load(), number))
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
@@ -181,6 +186,7 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 	}
 	l.archiveProgress.archivedCount.Store(counts.archivedCount)
 	l.archiveProgress.droppedCount.Store(counts.droppedCount)
+	l.archiveProgress.firstReceipt.Store(counts.firstReceipt)
 	isInherited := opened.archiveManifest.inheritedPageCount == unknownPageCount
 	if l.inheritedPageCount = unknownPageCount; isInherited {
 		l.inheritedPageCount = l.getFirstLocalPage()
@@ -189,7 +195,7 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 		switch number, suffix := parseFileName(name); {
 		case suffix == "" || suffix == dropMarkerSuffix && isInherited || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < opened.getSegmentCount():
-		case suffix == receiptSuffix && number < opened.getSealedCount():
+		case suffix == receiptSuffix && number >= counts.firstReceipt && number < opened.getSealedCount():
 		default:
 			if err := l.directory.fs.Remove(l.directory.getPath(name)); err != nil {
 				return err

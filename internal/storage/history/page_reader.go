@@ -19,6 +19,8 @@ type pageReader struct {
 	// window holds the last pages that were read from a file, starting at windowPage.
 	window     []byte
 	windowPage uint64
+	// preloaded has the result of preloadArchivedPages.
+	preloaded []pageRange
 	// readPageCount is the number of pages in one read of a file.
 	readPageCount uint64
 	// continuationPageCount is the number of pages that the record being read still needs, up to archiveScanBytes.
@@ -43,7 +45,7 @@ func (v *View) newPageReader(readBytes int) *pageReader {
 }
 
 func (r *pageReader) release() {
-	if r.view = nil; cap(r.body)+cap(r.decompressed) <= MaxPooledBytes {
+	if r.view, r.preloaded = nil, nil; cap(r.body)+cap(r.decompressed) <= MaxPooledBytes {
 		pageReaderPool.Put(r)
 	}
 }
@@ -60,6 +62,9 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 	if number >= filePageCount {
 		return decodePage(view.buffers[(number-filePageCount)/view.log.bufferPageCount].getPages(number, number+1), number)
 	}
+	if block := r.findPreloadedPage(number); block != nil {
+		return decodePage(block, number)
+	}
 	if number-r.windowPage >= uint64(len(r.window)/pageBytes) {
 		if view.hasPassed(view.deadline) {
 			return page{}, ErrDeadlineExceeded
@@ -67,11 +72,7 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 		segments := &view.log.segments
 		pageCount := min(max(r.readPageCount, r.continuationPageCount), filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
 		r.window, r.windowPage = slices.Grow(r.window[:0], int(pageCount*pageBytes))[:pageCount*pageBytes], number
-		err := r.readWindow()
-		for view.waitsForArchive && view.log.waitForArchive(err) {
-			err = r.readWindow()
-		}
-		if err != nil {
+		if err := r.readWindow(); err != nil {
 			r.window = r.window[:0]
 			return page{}, err
 		}
@@ -80,14 +81,49 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 }
 
 func (r *pageReader) readWindow() error {
-	if r.view.IsLocalOnly && r.windowPage < r.view.log.getFirstLocalPage() {
-		return ErrArchiveReadNeeded
-	}
 	err := r.view.log.segments.readPages(r.window, r.windowPage)
-	if r.view.treatsDamagedObjectAsCorrupt && errors.Is(err, errDamagedObject) {
-		return fmt.Errorf("the local file is missing, and %s: %w", err.Error(), platform.ErrCorrupt)
+	if errors.Is(err, errSegmentDropped) {
+		return r.view.readArchivedPages(pageRange{r.windowPage, r.window})
 	}
 	return err
+}
+
+// preloadArchivedPages reads, in overlapping reads, the dropped pages in which the records at addresses start, and the page after
+// each, in which a record may end. addresses is in descending order.
+func (r *pageReader) preloadArchivedPages(addresses []recordAddress) error {
+	const maxGapPageCount = 16
+	var ranges []pageRange
+	firstLocalPage := r.view.log.getFirstLocalPage()
+	for len(addresses) > 0 {
+		firstPage := addresses[0].getPageNumber()
+		endPage := min(firstPage+2, firstLocalPage)
+		// A range across two segments would take two reads, one after the other.
+		lowestPage := firstPage - firstPage%r.view.log.segments.pagesPerSegment
+		for ; len(addresses) > 0 && addresses[0].getPageNumber() >= max(lowestPage+maxGapPageCount, firstPage)-maxGapPageCount; addresses = addresses[1:] {
+			firstPage = addresses[0].getPageNumber()
+		}
+		if segmentEnd := lowestPage + r.view.log.segments.pagesPerSegment; endPage > segmentEnd {
+			ranges, endPage = append(ranges, pageRange{segmentEnd, make([]byte, pageBytes)}), segmentEnd
+		}
+		if firstPage < endPage {
+			ranges = append(ranges, pageRange{firstPage, make([]byte, (endPage-firstPage)*pageBytes)})
+		}
+	}
+	err := r.view.readArchivedPages(ranges...)
+	if r.preloaded = nil; err == nil {
+		r.preloaded = ranges
+	}
+	return err
+}
+
+// findPreloadedPage returns the page with number, or nil.
+func (r *pageReader) findPreloadedPage(number uint64) []byte {
+	for _, preloaded := range r.preloaded {
+		if offset := (number - preloaded.firstPage) * pageBytes; number >= preloaded.firstPage && offset < uint64(len(preloaded.pages)) {
+			return preloaded.pages[offset:][:pageBytes]
+		}
+	}
+	return nil
 }
 
 // prefetchPage starts to read the page with number from the disk, if it is in a file.

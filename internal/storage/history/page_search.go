@@ -73,6 +73,11 @@ func (r *pageReader) readMaxTimestamp(number uint64) (int64, error) {
 // page if there is none. It searches from the end, where most timestamps of interest are, and needs the archive
 // only if the result is there or is the first local page.
 func (v *View) findPageAfter(timestamp int64) (uint64, error) {
+	return v.findPageAfterWithin(timestamp, 0)
+}
+
+// findPageAfterWithin is findPageAfter for a result that may be up to slackPageCount too high, if that saves a read of the archive.
+func (v *View) findPageAfterWithin(timestamp int64, slackPageCount uint64) (uint64, error) {
 	reader := v.newPageReader(pageBytes)
 	defer reader.release()
 	firstLocalPage := min(v.log.getFirstLocalPage(), v.pageCount)
@@ -92,15 +97,22 @@ func (v *View) findPageAfter(timestamp int64) (uint64, error) {
 	if low > firstLocalPage || low == 0 {
 		return low, nil
 	}
-	return v.findArchivedPageAfter(timestamp, firstLocalPage)
+	return v.findArchivedPageAfter(timestamp, firstLocalPage, slackPageCount)
 }
 
-// findArchivedPageAfter is findPageAfter for a result of at most firstLocalPage. Each of its reads covers many pages.
-func (v *View) findArchivedPageAfter(timestamp int64, firstLocalPage uint64) (uint64, error) {
+// findArchivedPageAfter is findPageAfterWithin for a result of at most firstLocalPage. Each of its reads covers many pages.
+func (v *View) findArchivedPageAfter(timestamp int64, firstLocalPage, slackPageCount uint64) (uint64, error) {
 	const probePageCount = archiveProbeBytes / pageBytes
 	reader := v.newPageReader(archiveProbeBytes)
 	defer reader.release()
 	low, high := v.log.archivedTimestamps.narrowRange(timestamp, firstLocalPage)
+	var err error
+	if high-low > probePageCount {
+		low, high, err = v.narrowByCatalog(timestamp, low, high)
+	}
+	if err != nil || high-low <= slackPageCount {
+		return high, err
+	}
 	// The first probe is at low, where a feed starts or has stopped.
 	for probe := low; low < high; probe = max(low+probePageCount/2, low+(high-low)/2) - probePageCount/2 {
 		segmentEnd := (probe/v.log.segments.pagesPerSegment + 1) * v.log.segments.pagesPerSegment

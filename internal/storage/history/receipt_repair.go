@@ -16,7 +16,8 @@ import (
 
 // repairReceipts continues that check. It reports a receipt that it cannot repair as damage.
 func (l *Log) repairReceipts() error {
-	for progress := &l.archiveProgress; progress.checkedCount.Load() < progress.archivedCount.Load(); {
+	progress := &l.archiveProgress
+	for progress.checkedCount.Store(max(progress.checkedCount.Load(), progress.firstReceipt.Load())); progress.checkedCount.Load() < progress.archivedCount.Load(); {
 		number := progress.checkedCount.Load()
 		_, err := l.directory.readReceipt(number)
 		if errors.Is(err, platform.ErrCorrupt) {

@@ -1,5 +1,7 @@
 package history
 
+import "sync/atomic"
+
 const (
 	requestGenerationCount = 8
 	// recentBytesPerKey makes about 1 in 2,000 lookups a false positive.
@@ -17,7 +19,7 @@ type recentRequests struct {
 	// keyCount is the number of keys in the newest generation.
 	keyCount int
 	// maxForgottenKey is the highest time-ordered key of the log that may be in no generation.
-	maxForgottenKey uint64
+	maxForgottenKey atomic.Uint64
 }
 
 type requestGeneration struct {
@@ -25,12 +27,11 @@ type requestGeneration struct {
 	maxKey uint64
 }
 
-// newRecentRequests returns a set whose generations have filterBytes each, a length of a bloomFilter.
-func newRecentRequests(filterBytes int) (created recentRequests) {
-	for index := range created.generations {
-		created.generations[index].keys = make(bloomFilter, filterBytes)
+// allocateGenerations gives each generation filterBytes, a length of a bloomFilter.
+func (r *recentRequests) allocateGenerations(filterBytes int) {
+	for index := range r.generations {
+		r.generations[index].keys = make(bloomFilter, filterBytes)
 	}
-	return created
 }
 
 func (r *recentRequests) isNew(key uint64) bool {
@@ -39,7 +40,17 @@ func (r *recentRequests) isNew(key uint64) bool {
 			return false
 		}
 	}
-	return r.maxForgottenKey < key && key < unorderedRequestBit
+	return r.isRemembered(key)
+}
+
+// isRemembered reports whether the generations have key if the log has it. It is safe on any goroutine.
+func (r *recentRequests) isRemembered(key uint64) bool {
+	return r.maxForgottenKey.Load() < key && key < unorderedRequestBit
+}
+
+// forgetKeys notes that the time-ordered keys up to maxKey may be in no generation.
+func (r *recentRequests) forgetKeys(maxKey uint64) {
+	r.maxForgottenKey.Store(max(r.maxForgottenKey.Load(), maxKey))
 }
 
 func (r *recentRequests) addKey(key uint64) {
@@ -51,7 +62,8 @@ func (r *recentRequests) addKey(key uint64) {
 		oldest := r.generations[requestGenerationCount-1]
 		copy(r.generations[1:], r.generations[:])
 		clear(oldest.keys)
-		*newest, r.keyCount, r.maxForgottenKey = requestGeneration{keys: oldest.keys}, 1, max(r.maxForgottenKey, oldest.maxKey)
+		*newest, r.keyCount = requestGeneration{keys: oldest.keys}, 1
+		r.forgetKeys(oldest.maxKey)
 	}
 	newest.maxKey = max(newest.maxKey, key)
 	newest.keys.addKey(key)

@@ -7,7 +7,8 @@ import (
 
 func TestRecentRequestsRecognizeDelayedKeys(t *testing.T) {
 	const keyCount, keysPerMillisecond, maxDelayMilliseconds = 400_000, 25, 2000
-	recent, random := newRecentRequests(maxFilterBytes), rand.New(rand.NewPCG(1, 2))
+	recent, random := new(recentRequests), rand.New(rand.NewPCG(1, 2))
+	recent.allocateGenerations(maxFilterBytes)
 	var keys []uint64
 	doubtfulCount := 0
 	for index := range uint64(keyCount) {

@@ -9,6 +9,9 @@ const (
 	maxFilterBytes    = 64 << 10
 	filterBytesPerKey = 2
 	filterWordBytes   = 8
+	// A false positive of an archived run makes a new UUIDv7 depend on the archive, and its filter is a part of each state.
+	archivedFilterBytesPerKey = 32
+	maxArchivedFilterBytes    = 16 << 10
 )
 
 // requestFilter tells, without a disk read, that a run lacks a new UUIDv7.
@@ -78,10 +81,10 @@ func (b *requestFilterBuilder) addKey(key uint64) {
 	}
 }
 
-// buildFilter folds the filter in half until its size suits the number of keys.
-func (b *requestFilterBuilder) buildFilter() requestFilter {
+// buildFilter folds the filter in half until it has about bytesPerKey for each key, and at most maxBytes.
+func (b *requestFilterBuilder) buildFilter(bytesPerKey, maxBytes int) requestFilter {
 	words := b.filter.future
-	for half := len(words) / 2; half >= max(filterWordBytes, b.futureKeyCount*filterBytesPerKey); half /= 2 {
+	for half := len(words) / 2; half >= max(filterWordBytes, min(b.futureKeyCount*bytesPerKey, maxBytes)); half /= 2 {
 		for index := range half {
 			words[index] |= words[half+index]
 		}

@@ -16,23 +16,26 @@ import (
 )
 
 const (
+	// nodeBytes is the size of a local run's nodes.
 	nodeBytes = 1024
 	// A node's header is its seal, its height (0 for a leaf) and its number of entries.
 	nodeHeaderBytes = sealBytes + 3
 	// A branch entry is the last posting below a child, and the child's node number.
 	branchEntryBytes = 20
-	branchCapacity   = (nodeBytes - nodeHeaderBytes) / branchEntryBytes
 	// A run ends with its summary and the summary's length.
 	summaryLengthBytes = 4
 )
 
-// run is an immutable file that indexes a contiguous range of addresses. It has one B+ tree for each
-// index. Only its summary is in memory.
+// run is an immutable file, or a sequence of objects in the archive, that indexes a contiguous range of addresses. It has
+// one B+ tree for each index. Only its summary is in memory.
 type run struct {
 	runSummary
-	number uint64
-	file   vfs.File
-	cache  *Cache
+	number    uint64
+	nodeBytes int
+	// Either file or objects is set.
+	file    vfs.File
+	objects *runObjects
+	cache   *Cache
 	// cacheID is unique among the runs that share the cache.
 	cacheID uint64
 	// referenceCount counts the versions that list the run.
@@ -50,7 +53,7 @@ type runSummary struct {
 	endAddress   recordAddress
 	maxTimestamp int64
 	requests     requestFilter
-	trees        [indexCount]tree
+	trees        [treeCount]tree
 }
 
 // tree locates the nodes of one index: those from firstNode to the root, which is the last.
@@ -80,8 +83,11 @@ func (s *runSummary) decode(block []byte, seed uint64) error {
 	reader := codec.NewReader(block[sealBytes:])
 	s.level, s.endAddress, s.maxTimestamp = reader.Uint(), recordAddress(reader.Uint()), reader.Int()
 	s.requests = requestFilter{horizon: reader.Uint(), maxOrderedKey: reader.Uint(), future: reader.Bytes()}
-	for index := range s.trees {
-		s.trees[index] = tree{reader.Uint(), reader.Uint(), uint32(reader.Uint()), uint32(reader.Uint()), reader.Byte()}
+	for index := range treeCount {
+		// The first four releases write and read only the trees of a memtable.
+		if index < indexCount || reader.Len() > 0 {
+			s.trees[index] = tree{reader.Uint(), reader.Uint(), uint32(reader.Uint()), uint32(reader.Uint()), reader.Byte()}
+		}
 	}
 	if length := len(s.requests.future); reader.Err() != nil || length&(length-1) != 0 || length%filterWordBytes != 0 {
 		return fmt.Errorf("malformed summary: %w", platform.ErrCorrupt)
@@ -89,8 +95,16 @@ func (s *runSummary) decode(block []byte, seed uint64) error {
 	return nil
 }
 
+// getNodeCount returns the number of nodes in all trees.
+func (s *runSummary) getNodeCount() (nodeCount uint32) {
+	for _, current := range s.trees {
+		nodeCount = max(nodeCount, current.endNode)
+	}
+	return nodeCount
+}
+
 func newRun(number uint64, file vfs.File, cache *Cache) *run {
-	return &run{number: number, file: file, cache: cache, cacheID: cache.lastRunID.Add(1)}
+	return &run{number: number, nodeBytes: nodeBytes, file: file, cache: cache, cacheID: cache.lastRunID.Add(1)}
 }
 
 // readSummary loads the summary of an existing run.
@@ -131,22 +145,60 @@ func readExactly(file io.ReaderAt, buffer []byte, offset int64) error {
 func (r *run) getNodeSeed(number uint32) uint64 { return mixKey(r.number)>>32 + uint64(number) }
 
 // readNodes fills buffer with verified nodes, starting at the node first.
-func (r *run) readNodes(buffer []byte, first uint32) error {
-	err := readExactly(r.file, buffer, int64(first)*nodeBytes)
-	for offset := 0; err == nil && offset < len(buffer); offset += nodeBytes {
-		err = verifyBlock(buffer[offset:][:nodeBytes], r.getNodeSeed(first+uint32(offset/nodeBytes)))
+func (r *run) readNodes(buffer []byte, first uint32) (err error) {
+	if offset := int64(first) * int64(r.nodeBytes); r.objects == nil {
+		err = readExactly(r.file, buffer, offset)
+	} else if err = r.objects.readBytes(buffer, offset); err != nil {
+		return err
+	}
+	for offset := 0; err == nil && offset < len(buffer); offset += r.nodeBytes {
+		err = verifyBlock(buffer[offset:][:r.nodeBytes], r.getNodeSeed(first+uint32(offset/r.nodeBytes)))
 	}
 	if err != nil {
-		return fmt.Errorf("%s, from node %d: %w", makeRunName(r.number), first, err)
+		return r.describeError(fmt.Errorf("from node %d: %w", first, err))
 	}
 	return nil
 }
+
+// describeError adds the run's name to err. All replicas share an archived run, so its damage is not that of a replica.
+func (r *run) describeError(err error) error {
+	if r.objects != nil {
+		return fmt.Errorf("%w: objects %s*: %s", errDamagedObject, r.objects.namePrefix, err.Error())
+	}
+	return fmt.Errorf("%s, %w", makeRunName(r.number), err)
+}
+
+func (r *run) getBranchCapacity() int { return (r.nodeBytes - nodeHeaderBytes) / branchEntryBytes }
 
 func getNodeHeader(block []byte) (height uint8, entryCount int) {
 	return block[sealBytes], int(binary.LittleEndian.Uint16(block[sealBytes+1:]))
 }
 
-func (r *run) readCachedNode(number uint32) ([]byte, error) {
+// readCachedBlock returns nodeCount nodes from key.firstNode on.
+func (r *run) readCachedBlock(key blockKey, nodeCount uint32, mode readMode) ([]byte, error) {
+	if block := r.cache.blocks.findBlock(key); block != nil {
+		return block, nil
+	}
+	if mode == readCached {
+		return nil, errNotCached
+	}
+	// The concurrent reads of one query start at the same root.
+	block, err, _ := r.cache.blockReads.Do(fmt.Sprint(key), func() (any, error) {
+		block := make([]byte, int(nodeCount)*r.nodeBytes)
+		err := r.readNodes(block, key.firstNode)
+		if err == nil {
+			r.cache.blocks.addBlock(key, block)
+		}
+		return block, err
+	})
+	return block.([]byte), err
+}
+
+// readCachedNode returns the node with number. mode applies only to an archived run.
+func (r *run) readCachedNode(number uint32, mode readMode) ([]byte, error) {
+	if r.objects != nil {
+		return r.readCachedBlock(blockKey{r.cacheID, number}, 1, mode)
+	}
 	slot := r.cache.findSlot(r.cacheID, number)
 	node := slot.Load()
 	if node == nil || node.runID != r.cacheID || node.number != number {
@@ -160,16 +212,16 @@ func (r *run) readCachedNode(number uint32) ([]byte, error) {
 }
 
 // findLeaf returns the leaf with the first posting that is not before target, or the tree's endNode.
-func (r *run) findLeaf(index Index, target posting) (uint32, error) {
+func (r *run) findLeaf(index Index, target posting, mode readMode) (uint32, error) {
 	searched := &r.trees[index]
 	number := searched.endNode - 1
 	for range searched.height {
-		block, err := r.readCachedNode(number)
+		block, err := r.readCachedNode(number, mode)
 		if err != nil {
 			return 0, err
 		}
 		_, childCount := getNodeHeader(block)
-		childCount = min(childCount, branchCapacity)
+		childCount = min(childCount, r.getBranchCapacity())
 		entries := block[nodeHeaderBytes:]
 		child := sort.Search(childCount, func(child int) bool {
 			entry := entries[child*branchEntryBytes:]
@@ -192,10 +244,15 @@ func (r *run) mayContain(index Index, minKey, maxKey uint64) bool {
 
 var leafPool = sync.Pool{New: func() any { return new([nodeBytes]byte) }}
 
-// visitPostings calls visit for the postings from the first that is not before from, up to maxKey. It
+// visitPostings calls visit for the postings of a local run from the first that is not before from, up to maxKey. It
 // returns false if visit did.
 func (r *run) visitPostings(index Index, from posting, maxKey uint64, visit func(recordAddress) bool) (bool, error) {
-	leaf, err := r.findLeaf(index, from)
+	if index == indexRequest {
+		if isPossible, err := r.mayContainRequest(from.key, readBlocking); !isPossible || err != nil {
+			return true, err
+		}
+	}
+	leaf, err := r.findLeaf(index, from, readBlocking)
 	if err != nil {
 		return false, err
 	}
@@ -204,7 +261,7 @@ func (r *run) visitPostings(index Index, from posting, maxKey uint64, visit func
 	iterator := runIterator{run: r, nextNode: leaf, endNode: r.trees[index].endNode, buffer: buffer[:]}
 	if index == indexRequest && leaf < iterator.endNode {
 		// The requests of a backlog are from about the same time, so they search the same leaves.
-		if iterator.unread, err = r.readCachedNode(leaf); err != nil {
+		if iterator.unread, err = r.readCachedNode(leaf, readBlocking); err != nil {
 			return false, err
 		}
 		iterator.nextNode++
@@ -230,7 +287,7 @@ type runIterator struct {
 	err            error
 }
 
-// readNext moves to the next posting. It returns false at the end or after an error.
+// readNext moves to the next posting. It returns false at the end or after an error. A failed read can be repeated.
 func (i *runIterator) readNext() bool {
 	for i.remainingCount == 0 {
 		if !i.readNode() {
@@ -241,23 +298,24 @@ func (i *runIterator) readNext() bool {
 	keyChange, addressChange, length := readVarintPair(i.leaf[i.leafOffset:])
 	i.current = posting{i.current.key + keyChange, i.current.address + recordAddress(decodeZigzag(addressChange))}
 	if i.leafOffset += length; length == 0 {
-		i.err = fmt.Errorf("%s has a malformed leaf: %w", makeRunName(i.run.number), platform.ErrCorrupt)
+		i.err = i.run.describeError(fmt.Errorf("malformed leaf: %w", platform.ErrCorrupt))
 		return false
 	}
 	return true
 }
 
 func (i *runIterator) readNode() bool {
+	nodeBytes := i.run.nodeBytes
 	if len(i.unread) == 0 {
 		if i.nextNode >= i.endNode {
 			return false
 		}
 		nodeCount := min(uint32(len(i.buffer)/nodeBytes), i.endNode-i.nextNode)
-		i.unread = i.buffer[:nodeCount*nodeBytes]
-		if i.err = i.run.readNodes(i.unread, i.nextNode); i.err != nil {
+		nodes := i.buffer[:int(nodeCount)*nodeBytes]
+		if i.err = i.run.readNodes(nodes, i.nextNode); i.err != nil {
 			return false
 		}
-		i.nextNode += nodeCount
+		i.unread, i.nextNode = nodes, i.nextNode+nodeCount
 	}
 	if height, entryCount := getNodeHeader(i.unread); height == 0 {
 		i.leaf, i.leafOffset, i.remainingCount, i.current = i.unread[:nodeBytes], nodeHeaderBytes, entryCount, posting{}

@@ -20,14 +20,15 @@ const (
 type runWriter struct {
 	run      *run
 	requests requestFilterBuilder
-	// output holds the nodes that are not in the file yet.
+	filter   filterWriter
+	// output holds the nodes that are not in the file yet. The owner of an archived run's writer takes them.
 	output    []byte
 	nodeCount uint32
 	err       error
 
 	index Index
 	// leaf and branches are the unfinished nodes of the current tree, without their headers.
-	leaf         [nodeBytes - nodeHeaderBytes]byte
+	leaf         []byte
 	leafBytes    int
 	postingCount int
 	branches     [][]byte
@@ -39,13 +40,16 @@ type runWriter struct {
 func newRunWriter(output *run) *runWriter {
 	return &runWriter{
 		run: output, requests: newRequestFilterBuilder(output.maxTimestamp),
-		output: make([]byte, 0, ioChunkBytes),
+		output: make([]byte, 0, ioChunkBytes), leaf: make([]byte, output.nodeBytes-nodeHeaderBytes),
 	}
 }
 
 // addPosting appends a posting to the current tree. It drops a repetition of the last one.
 func (w *runWriter) addPosting(added posting) {
 	switch {
+	case w.index == indexRequestFilter:
+		w.addFilterKey(added.key)
+		return
 	case w.postingCount == 0:
 		w.run.trees[w.index].minKey = added.key
 	case added == w.last:
@@ -55,6 +59,7 @@ func (w *runWriter) addPosting(added posting) {
 	}
 	if w.index == indexRequest {
 		w.requests.addKey(added.key)
+		w.filter.keyCount += added.key / unorderedRequestBit
 	}
 	w.leafBytes += putVarintPair(w.leaf[w.leafBytes:], added.key-w.base.key, encodeZigzag(int64(added.address-w.base.address)))
 	w.last, w.base = added, added
@@ -74,7 +79,7 @@ func (w *runWriter) addChild(height int) {
 	}
 	branch := codec.AppendFixed64(codec.AppendFixed64(w.branches[height], w.last.key), uint64(w.last.address))
 	w.branches[height] = binary.LittleEndian.AppendUint32(branch, w.nodeCount-1)
-	if len(w.branches[height]) == branchCapacity*branchEntryBytes {
+	if len(w.branches[height]) == w.run.getBranchCapacity()*branchEntryBytes {
 		w.finishBranch(height + 1)
 	}
 }
@@ -89,7 +94,9 @@ func (w *runWriter) finishBranch(height int) {
 // finishTree writes the unfinished nodes of the current tree and starts the tree of the next index.
 func (w *runWriter) finishTree() {
 	finished := &w.run.trees[w.index]
-	if w.postingCount > 0 {
+	if w.index == indexRequestFilter {
+		w.writeFilterNodes(finished.endNode)
+	} else if w.postingCount > 0 {
 		w.finishLeaf()
 		// The root is the only child of the topmost unfinished branch.
 		for height := 1; height < len(w.branches) || len(w.branches[height-1]) > branchEntryBytes; height++ {
@@ -100,19 +107,25 @@ func (w *runWriter) finishTree() {
 		finished.maxKey, finished.height = w.last.key, uint8(len(w.branches)-1)
 	}
 	finished.endNode, w.branches = w.nodeCount, nil
-	if w.index++; w.index < indexCount {
+	if w.index++; w.index < treeCount {
 		w.run.trees[w.index].firstNode = w.nodeCount
+	}
+	if w.index == indexRequestFilter {
+		w.startFilter()
 	}
 }
 
 func (w *runWriter) writeNode(height, entryCount int, entries []byte) {
-	w.output = append(w.output, make([]byte, nodeBytes)...)
-	block := w.output[len(w.output)-nodeBytes:]
+	w.output = append(w.output, make([]byte, w.run.nodeBytes)...)
+	block := w.output[len(w.output)-w.run.nodeBytes:]
 	block[sealBytes] = byte(height)
 	binary.LittleEndian.PutUint16(block[sealBytes+1:], uint16(entryCount))
 	copy(block[nodeHeaderBytes:], entries)
 	sealBlock(block, w.run.getNodeSeed(w.nodeCount))
-	if w.nodeCount++; len(w.output) == ioChunkBytes {
+	if w.nodeCount++; w.run.objects != nil {
+		return
+	}
+	if len(w.output) == ioChunkBytes {
 		w.writeOutput()
 	}
 	if size := int64(w.nodeCount) * nodeBytes; size%writebackBytes == 0 && w.err == nil {
@@ -127,23 +140,37 @@ func (w *runWriter) writeOutput() {
 	w.output = w.output[:0]
 }
 
-// finishRun writes the summary after the last tree. The file is synced when a state first lists it.
+// finishRun writes the summary after the last tree. The file is synced when a state first lists it. The summary of an
+// archived run goes into the ArchiveManifest instead.
 func (w *runWriter) finishRun() error {
-	w.run.requests = w.requests.buildFilter()
+	if w.run.objects != nil {
+		w.run.requests = w.requests.buildFilter(archivedFilterBytesPerKey, maxArchivedFilterBytes)
+		return nil
+	}
+	w.run.requests = w.requests.buildFilter(filterBytesPerKey, maxFilterBytes)
 	w.output = append(w.output, w.run.encode(w.run.number)...)
 	w.writeOutput()
 	return w.err
+}
+
+// getSourceIndex returns the index whose postings the current tree takes, and whether it takes any.
+func (w *runWriter) getSourceIndex() (source Index, hasPostings bool) {
+	if w.index == indexRequestFilter {
+		return indexRequest, w.filter.keyCount > 0
+	}
+	return w.index, w.index < indexCount || w.run.objects != nil
 }
 
 // writeMemtable writes all trees from the postings of a frozen memtable.
 func (w *runWriter) writeMemtable(table *memtable) error {
 	sorter := cmp.Or(w.run.cache.sorters.take(), new(postingSorter))
 	defer w.run.cache.sorters.put(sorter)
-	for _, postings := range table.postings {
-		for _, sorted := range sorter.sortPostings(postings) {
-			w.addPosting(sorted)
+	for ; w.index < treeCount; w.finishTree() {
+		if source, hasPostings := w.getSourceIndex(); hasPostings && source < indexCount {
+			for _, sorted := range sorter.sortPostings(table.postings[source]) {
+				w.addPosting(sorted)
+			}
 		}
-		w.finishTree()
 	}
 	return w.finishRun()
 }

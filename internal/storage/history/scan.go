@@ -86,7 +86,7 @@ func (v *View) findAddressBound(timestamp int64) (recordAddress, error) {
 	if timestamp >= v.openPage.maxTimestamp {
 		return maxAddress, nil
 	}
-	number, err := v.findPageAfter(timestamp)
+	number, err := v.findPageAfterWithin(timestamp, samplePageCount)
 	if err != nil {
 		return 0, err
 	}

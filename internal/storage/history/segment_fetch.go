@@ -5,62 +5,132 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 )
 
-// Unless the archive is redundant, it must not be the only copy of a segment. The logs then fetch their dropped segments, newest first.
+// Unless the archive is redundant, it must not be the only copy of a segment. The logs then fetch their dropped runs,
+// and then their dropped segments, newest first.
 
 // minFreeBytesAfterFetch is twice the reserve below which a node accepts no entries.
 const minFreeBytesAfterFetch = 256 << 20
 
 // measureDroppedBytes returns the size of the dropped segments of all logs.
 func (a *Archive) measureDroppedBytes() (totalBytes uint64) {
-	for key := range a.logs.Range {
-		totalBytes += key.(*Log).getFirstLocalPage() * pageBytes
+	for _, log := range a.listLogs() {
+		totalBytes += log.getFirstLocalPage() * pageBytes
 	}
 	return totalBytes
 }
 
-// shouldFetchSegment is false unless the dropped segments of all logs fit in half of the free space. They may be the
-// whole history of a cluster that has had a redundant archive.
-func (l *Log) shouldFetchSegment() bool {
-	if l.archive.IsRedundant || !l.HasDroppedSegments() {
-		return false
+// fetchDroppedFiles does one step of the copy, unless the dropped segments of all logs take more than half of the free space.
+// They may be the whole history of a cluster that has had a redundant archive.
+func (l *Log) fetchDroppedFiles() (hasAdvanced bool, err error) {
+	current := l.acquireVersion()
+	defer l.releaseVersion(current)
+	if l.archive.IsRedundant || !l.HasDroppedSegments() && current.firstLocalAddress == 0 {
+		return false, nil
 	}
 	usage, err := l.directory.fs.GetDiskUsage(l.directory.path)
-	droppedBytes := l.archive.measureDroppedBytes()
-	return err == nil && usage.AvailBytes >= droppedBytes+max(droppedBytes, minFreeBytesAfterFetch)
+	if droppedBytes := l.archive.measureDroppedBytes(); err != nil || usage.AvailBytes < droppedBytes+max(droppedBytes, minFreeBytesAfterFetch) {
+		return false, nil //nolint:nilerr // The free space is unknown.
+	}
+	if current.firstLocalAddress > 0 {
+		err = l.fetchIndex(current)
+	} else {
+		err = l.fetchSegment()
+	}
+	return err == nil, err
+}
+
+// fetchIndex does one step of a merge of the archived runs into a local run that precedes those of current.
+func (l *Log) fetchIndex(current *version) error {
+	archiver, oldest := &l.archiveProgress.index, current.runs[0]
+	if archiver.fetch == nil {
+		inputs := slices.DeleteFunc(slices.Clone(current.archived), func(input *run) bool { return input.objects.firstAddress >= current.firstLocalAddress })
+		started := &merge{inputs: inputs, buffers: l.makeArchivedBuffers(len(inputs))}
+		if err := l.changeArchiveFiles(func() (err error) {
+			started.writer, err = l.createRun(oldest.level+1, current.firstLocalAddress, oldest.maxTimestamp)
+			return err
+		}); err != nil {
+			return err
+		}
+		archiver.fetch = started
+	}
+	throttle, writer := l.maintenance.NewThrottle(l.getArchiveUrgency), archiver.fetch.writer
+	previousNodeCount := writer.nodeCount
+	isComplete, err := archiver.fetch.runStep()
+	if throttle.AddBytes(int(writer.nodeCount-previousNodeCount) * nodeBytes); writer.err != nil {
+		l.abandonIndexFetch()
+	}
+	if !isComplete || err != nil {
+		return err
+	}
+	return l.changeArchiveFiles(func() error {
+		l.updateVersion(func(next *version) { next.runs, next.firstLocalAddress = slices.Insert(next.runs, 0, writer.run), 0 })
+		archiver.fetch = nil
+		return nil
+	})
+}
+
+// abandonIndexFetch leaves the partial file to the next Open.
+func (l *Log) abandonIndexFetch() {
+	if archiver := &l.archiveProgress.index; archiver.fetch != nil {
+		archiver.fetch.writer.run.file.Close()
+		archiver.fetch = nil
+	}
 }
 
 // fetchSegment copies the newest dropped segment from the archive.
 func (l *Log) fetchSegment() error {
 	number := l.archiveProgress.droppedCount.Load() - 1
-	digest, err := l.directory.readReceipt(number)
+	segment, err := l.findArchivedSegment(number * l.segments.pagesPerSegment)
 	if err != nil {
-		return fmt.Errorf("%s: %w", makeReceiptName(number), err)
+		return err
 	}
-	name, size := makeObjectName(number, digest), int64(l.segments.pagesPerSegment)*pageBytes
-	content := bytes.NewBuffer(make([]byte, 0, size))
-	err = l.archive.Store.ReadObject(name, 0, size, throttledWriter{content, l.maintenance.NewThrottle(l.getArchiveUrgency), &l.archive.ProgressCount})
-	if actual := sha256.Sum256(content.Bytes()); err == nil && !bytes.Equal(actual[:], digest) {
-		err = fmt.Errorf("the stored content has digest %x", actual)
+	pages, err := l.readSegmentPages(number*l.segments.pagesPerSegment, l.findArchivedSegment)
+	digest := hashPages(pages)
+	if err == nil && segment.pageCount == l.segments.pagesPerSegment && !bytes.Equal(digest, segment.digest) {
+		err = fmt.Errorf("the stored content has digest %x", digest)
 	}
 	if err != nil {
-		return fmt.Errorf("fetch archive object %s, of which this replica has no copy: %w", name, err)
+		return fmt.Errorf("fetch archive object %s, of which this replica has no copy: %w", segment.getObjectName(), err)
 	}
-	// droppedCount falls instead of rising.
-	return l.changeArchiveProgress(new(atomic.Uint64), func() error { return l.restoreSegment(number, content) })
+	return l.changeArchiveFiles(func() error { return l.restoreSegment(number, pages, digest) })
 }
 
-func (l *Log) restoreSegment(number uint64, content *bytes.Buffer) error {
-	d, partialName := l.directory, makeFileName(number, partialSuffix)
-	if err := d.writeFile(partialName, content); err != nil {
+// readSegmentPages reads a segment of this log's size from the objects that findSegment names.
+func (l *Log) readSegmentPages(firstPage uint64, findSegment func(page uint64) (archivedSegment, error)) ([]byte, error) {
+	pages, throttle := make([]byte, l.segments.pagesPerSegment*pageBytes), l.maintenance.NewThrottle(l.getArchiveUrgency)
+	for chunk := range slices.Chunk(pages, defaultRunPartBytes) {
+		if err := l.readArchivedPages(pageRange{firstPage, chunk}, findSegment); err != nil {
+			return nil, err
+		}
+		firstPage += uint64(len(chunk) / pageBytes)
+		throttle.AddBytes(len(chunk))
+		l.archive.ProgressCount.Add(1)
+	}
+	return pages, nil
+}
+
+func hashPages(pages []byte) []byte {
+	digest := sha256.Sum256(pages)
+	return digest[:]
+}
+
+func (l *Log) restoreSegment(number uint64, pages, digest []byte) error {
+	d, partialName, progress := l.directory, makeFileName(number, partialSuffix), &l.archiveProgress
+	if number < progress.firstReceipt.Load() {
+		if err := errors.Join(l.writeReceipt(number, digest), d.sync()); err != nil {
+			return err
+		}
+		progress.firstReceipt.Store(number)
+	}
+	if err := d.writeFile(partialName, bytes.NewReader(pages)); err != nil {
 		return err
 	}
 	if err := errors.Join(d.fs.Rename(d.getPath(partialName), d.getPath(makeSegmentName(number))), d.sync()); err != nil {
 		return err
 	}
-	l.archiveProgress.droppedCount.Store(number)
-	l.segments.closeFiles(false)
+	progress.droppedCount.Store(number)
 	return nil
 }

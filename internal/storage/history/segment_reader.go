@@ -2,26 +2,20 @@ package history
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxOpenSegmentCount bounds the segment files that a log keeps open for reading.
 const maxOpenSegmentCount = 64
 
-// segmentFile is the content of a segment, wherever it is stored.
-type segmentFile interface {
-	io.ReaderAt
-	io.Closer
-	Prefetch(offset, length int64) error
-}
-
-// openSegment is a segmentFile that is closed when its last reference is released.
+// openSegment is a segment's file that is closed when its last reference is released.
 type openSegment struct {
 	number         uint64
-	file           segmentFile
+	file           vfs.File
 	referenceCount atomic.Int32
 }
 
@@ -34,7 +28,7 @@ func (s *openSegment) release() {
 // segmentReader reads pages from segment files. It is safe for concurrent use.
 type segmentReader struct {
 	pagesPerSegment uint64
-	openFile        func(number uint64) (segmentFile, error)
+	openFile        func(number uint64) (vfs.File, error)
 
 	mutex sync.Mutex
 	// recent is in order of use, the most recent last.

@@ -7,10 +7,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// The first format versions of a state that have heldPage and archiveManifest.
+// The first format versions of a state that have heldPage, archiveManifest, and its runs with firstLocalAddress. The last is
+// written only for a manifest with runs.
 const (
 	heldPageStateVersion = 2
-	stateFormatVersion   = 3
+	manifestStateVersion = 3
+	stateFormatVersion   = 4
 )
 
 // state describes a durable prefix of a log. It takes the place of a manifest file: the owner stores it
@@ -30,6 +32,8 @@ type state struct {
 	// page rewrites the whole block, which a power loss may then garble, so the state must not need it.
 	heldPage        []byte
 	archiveManifest ArchiveManifest
+	// firstLocalAddress is where the first of runNumbers starts.
+	firstLocalAddress recordAddress
 }
 
 func (s *state) encode() []byte {
@@ -39,8 +43,12 @@ func (s *state) encode() []byte {
 	for _, number := range s.runNumbers {
 		buffer = codec.AppendUint(buffer, number)
 	}
-	buffer = s.archiveManifest.Append(codec.AppendBytes(buffer, s.heldPage))
-	sealBlockWithVersion(buffer, 0, stateFormatVersion)
+	buffer, version := codec.AppendBytes(buffer, s.heldPage), byte(manifestStateVersion)
+	if s.archiveManifest.HasRuns() {
+		buffer, version = codec.AppendUint(buffer, uint64(s.firstLocalAddress)), stateFormatVersion
+	}
+	buffer = s.archiveManifest.Append(buffer)
+	sealBlockWithVersion(buffer, 0, version)
 	return buffer
 }
 
@@ -56,7 +64,10 @@ func decodeState(encoded []byte) (state, error) {
 	if encoded[sealBytes-1] >= heldPageStateVersion {
 		decoded.heldPage = reader.Bytes()
 	}
-	if decoded.archiveManifest.inheritedPageCount = unknownPageCount; encoded[sealBytes-1] >= stateFormatVersion {
+	if encoded[sealBytes-1] >= stateFormatVersion {
+		decoded.firstLocalAddress = recordAddress(reader.Uint())
+	}
+	if decoded.archiveManifest.inheritedPageCount = unknownPageCount; encoded[sealBytes-1] >= manifestStateVersion {
 		decoded.archiveManifest = ReadArchiveManifest(&reader)
 	}
 	if reader.Err() != nil || decoded.pagesPerSegment == 0 || len(decoded.heldPage) > 0 && (len(decoded.heldPage) != pageBytes || !decoded.endsInsideBlock()) {

@@ -51,6 +51,7 @@ func (l *Log) syncFiles(synced *state) error {
 	l.sequence++
 	synced.sequence = l.sequence
 	pinned := l.version.acquire()
+	synced.firstLocalAddress = pinned.firstLocalAddress
 	for _, listed := range pinned.runs {
 		if listed.lastSequence == 0 {
 			unsynced = append(unsynced, listed)
@@ -96,6 +97,8 @@ func (l *Log) noteConfirmedState(confirmed state) {
 	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
 	redundantPageCount := &l.archiveProgress.redundantPageCount
 	redundantPageCount.Store(max(redundantPageCount.Load(), confirmed.archiveManifest.redundantPageCount))
+	catalogedPageCount := &l.archiveProgress.catalogedPageCount
+	catalogedPageCount.Store(max(catalogedPageCount.Load(), confirmed.archiveManifest.getCatalogedPageCount()))
 	if len(confirmed.runNumbers) == 0 {
 		return
 	}

@@ -84,7 +84,10 @@ func (l *Log) usesFile(file storedFile) bool {
 	}
 	l.archiveProgress.mutex.Lock()
 	defer l.archiveProgress.mutex.Unlock()
-	return file.suffix == receiptSuffix || file.number >= l.archiveProgress.droppedCount.Load()
+	if file.suffix == receiptSuffix {
+		return file.number >= l.archiveProgress.firstReceipt.Load()
+	}
+	return file.number >= l.archiveProgress.droppedCount.Load()
 }
 
 func (s *state) verifyFile(parent directory, file storedFile, buffer []byte) (err error) {
@@ -108,12 +111,9 @@ func verifyRun(output directory, number uint64, buffer []byte) error {
 		return err
 	}
 	defer file.Close()
-	exported := &run{number: number, file: file}
+	exported := &run{number: number, nodeBytes: nodeBytes, file: file}
 	err = exported.readSummary()
-	var nodeCount uint32
-	for _, current := range exported.trees {
-		nodeCount = max(nodeCount, current.endNode)
-	}
+	nodeCount := exported.getNodeCount()
 	const batchNodeCount = verifyBufferBytes / nodeBytes
 	for first := uint32(0); err == nil && first < nodeCount; first += batchNodeCount {
 		err = exported.readNodes(buffer[:min(batchNodeCount, nodeCount-first)*nodeBytes], first)

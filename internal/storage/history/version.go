@@ -8,9 +8,16 @@ import (
 // version is an immutable list of the parts of a log's indexes, each oldest first. The last memtable is
 // the one that receives postings.
 type version struct {
-	runs           []*run
-	memtables      []*memtable
-	referenceCount atomic.Int32
+	// archived has the runs of the ArchiveManifest. A read uses them for the addresses below firstLocalAddress, where runs starts.
+	archived          []*run
+	firstLocalAddress recordAddress
+	runs              []*run
+	memtables         []*memtable
+	referenceCount    atomic.Int32
+	// maxRequestTime is the highest time of a UUIDv7 in any run, in milliseconds.
+	maxRequestTime int64
+	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
+	droppableAddress recordAddress
 }
 
 // acquire adds a reference to a version that has one, and returns the version.
@@ -19,11 +26,26 @@ func (v *version) acquire() *version {
 	return v
 }
 
+// getFirstAddress returns the address at which runs[index] starts. index may be len(runs).
+func (v *version) getFirstAddress(index int) recordAddress {
+	if index == 0 {
+		return v.firstLocalAddress
+	}
+	return v.runs[index-1].endAddress
+}
+
+// acquireVersion returns the current version, which the caller passes to releaseVersion.
+func (l *Log) acquireVersion() *version {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.version.acquire()
+}
+
 // updateVersion replaces the current version with a copy that change modifies, under l.mutex.
 func (l *Log) updateVersion(change func(next *version)) {
 	l.mutex.Lock()
 	previous := l.version
-	next := &version{runs: slices.Clone(previous.runs), memtables: slices.Clone(previous.memtables)}
+	next := &version{archived: previous.archived, firstLocalAddress: previous.firstLocalAddress, runs: slices.Clone(previous.runs), memtables: slices.Clone(previous.memtables)}
 	change(next)
 	for _, listed := range next.runs {
 		listed.referenceCount.Add(1)
@@ -31,7 +53,9 @@ func (l *Log) updateVersion(change func(next *version)) {
 	for _, listed := range next.memtables {
 		listed.referenceCount.Add(1)
 	}
+	next.summarizeRequests(l.archiveManifest)
 	l.version = next.acquire()
+	l.publishedVersion.Store(next)
 	l.mutex.Unlock()
 	l.releaseVersion(previous)
 }
@@ -44,7 +68,10 @@ func (l *Log) releaseVersion(released *version) {
 	for _, listed := range released.runs {
 		if listed.referenceCount.Add(-1) == 0 {
 			// Closing an unlinked file frees its blocks, which is too slow for the apply queue.
-			l.runtime.RunInBackground(func() { listed.file.Close() })
+			l.runtime.RunInBackground(func() {
+				listed.evictFilter()
+				listed.file.Close()
+			})
 		}
 	}
 	for _, listed := range released.memtables {

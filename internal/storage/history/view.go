@@ -22,6 +22,8 @@ type View struct {
 	pageCount   uint64
 	openPage    page
 	maxLateness int64
+	// minAddress is where the search of a request ID ends, because the lower addresses are known to lack it.
+	minAddress recordAddress
 	// waitsForArchive makes a read repeat while the archive is unavailable.
 	waitsForArchive bool
 	// treatsDamagedObjectAsCorrupt makes a read return platform.ErrCorrupt for errDamagedObject, without a wait.
@@ -87,8 +89,10 @@ func (v *View) FindRequest(actor uint64, requestID command.RequestID) ([]*meridi
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
 	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {
-		candidates = append(candidates, address)
-		return true
+		if address >= v.minAddress {
+			candidates = append(candidates, address)
+		}
+		return address > v.minAddress
 	})
 	if err != nil || len(candidates) == 0 {
 		return nil, v.log.reportReadError(err)
@@ -137,17 +141,17 @@ func (v *View) visitKey(index Index, from posting, minTimestamp *int64, visit fu
 		}
 	}
 	for position, searched := range slices.Backward(v.version.runs) {
-		if searched.maxTimestamp < *minTimestamp {
+		if searched.maxTimestamp < *minTimestamp || searched.endAddress <= v.minAddress {
 			return nil
 		}
-		if !searched.mayContain(index, from.key, from.key) || position > 0 && v.version.runs[position-1].endAddress > from.address {
+		if !searched.mayContain(index, from.key, from.key) || v.version.getFirstAddress(position) > from.address {
 			continue
 		}
 		if isExhausted, err := searched.visitPostings(index, from, from.key, visit); !isExhausted || err != nil {
 			return err
 		}
 	}
-	return nil
+	return v.visitArchivedKey(index, from, minTimestamp, visit)
 }
 
 // listLateAddresses returns, in ascending order, the addresses from first on of the late records with
@@ -175,6 +179,7 @@ func (v *View) listLateAddresses(first recordAddress, minTimestamp, maxTimestamp
 			}
 		}
 	}
+	err := v.visitArchivedLateRecords(first, minKey, maxKey, addAddress)
 	slices.Sort(addresses)
-	return addresses, nil
+	return addresses, err
 }

@@ -1,0 +1,213 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
+)
+
+const (
+	defaultRunPartBytes = 8 << 20
+	// archivedRunsPerWindow runs are archived while the log grows by its local segments.
+	archivedRunsPerWindow = 4
+	// archivedReadDivisor relates a part to one read of a merge's input.
+	archivedReadDivisor = 16
+)
+
+// indexArchiver moves the indexes of a log to a redundant archive. See journal/archived-indexes.md.
+//
+// The leader merges its local runs into an archived run that continues the ArchiveManifest, and proposes it. It also merges
+// archived runs, so that their number grows with the logarithm of the log's size. No object is ever deleted or changed:
+// snapshots, backups and the other half of a split refer to them. Each replica reads an archived run back itself, before it
+// deletes the local runs and the receipts that the run replaces (index_drop.go).
+//
+// Its fields belong to Archive.Advance, apart from the atomic ones.
+type indexArchiver struct {
+	isLeader atomic.Bool
+	// proposal is the output of a finished job that the manifest lacks, or nil.
+	proposal atomic.Pointer[archivedRun]
+	// jobs write runs of disjoint ranges. A merge can take hours, so later runs are added and merged meanwhile.
+	jobs []*indexJob
+	// damaged, if it is not nil, is a run of the manifest that failed its verification, and that the local files can replace.
+	damaged      *archivedRun
+	verification runVerification
+	// fetch is the merge of fetchIndex, or nil.
+	fetch *merge
+}
+
+// indexJob writes one archived run.
+type indexJob struct {
+	merge
+	output          *archivedRun
+	catalogBuilder  catalogBuilder
+	storedPartCount int64
+	hasAllNodes     bool
+}
+
+func (j *indexJob) isFinished() bool { return j.hasAllNodes && len(j.writer.output) == 0 }
+
+// isAppending reports whether a job archives local runs.
+func (a *indexArchiver) isAppending() bool {
+	return slices.ContainsFunc(a.jobs, func(job *indexJob) bool { return job.pinned != nil })
+}
+
+// SetLeader says whether this replica starts the work that one replica does for all. It is safe on any goroutine.
+func (l *Log) SetLeader(isLeader bool) { l.archiveProgress.index.isLeader.Store(isLeader) }
+
+// advanceIndex does one step of each job, and reports whether there was one.
+func (l *Log) advanceIndex() (hasAdvanced bool, err error) {
+	if !l.isArchiveRedundant() || l.runtime.ClusterVersion().Active() < clusterversion.Version5 {
+		return false, nil
+	}
+	archiver, manifest := &l.archiveProgress.index, l.getArchiveManifest()
+	l.removeIndexJobs(func(job *indexJob) bool { return !manifest.acceptsRun(job.output) })
+	l.startIndexAppend(manifest)
+	l.startArchivedMerge()
+	var proposal *archivedRun
+	var failed []*indexJob
+	for _, job := range archiver.jobs {
+		if !job.isFinished() {
+			jobError := l.continueIndexJob(job)
+			if hasAdvanced, err = hasAdvanced || jobError == nil, errors.Join(err, jobError); diskio.IsDamage(jobError) {
+				failed = append(failed, job)
+			}
+		}
+		if job.isFinished() {
+			proposal = cmp.Or(proposal, job.output)
+		}
+	}
+	l.removeIndexJobs(func(job *indexJob) bool { return slices.Contains(failed, job) })
+	archiver.proposal.Store(proposal)
+	return hasAdvanced, err
+}
+
+func (l *Log) removeIndexJobs(isRemoved func(*indexJob) bool) {
+	archiver := &l.archiveProgress.index
+	archiver.jobs = slices.DeleteFunc(archiver.jobs, func(job *indexJob) bool {
+		if isRemoved(job) && job.pinned != nil {
+			l.releaseVersion(job.pinned)
+		}
+		return isRemoved(job)
+	})
+}
+
+// startIndexAppend starts the job that archives the local runs, once enough segments have a receipt and are covered by them.
+func (l *Log) startIndexAppend(manifest ArchiveManifest) {
+	archiver, pagesPerSegment := &l.archiveProgress.index, l.segments.pagesPerSegment
+	firstPage, endSegment := manifest.getCatalogedPageCount(), min(l.archiveProgress.archivedCount.Load(), l.indexedSegmentCount.Load())
+	minSegmentCount := max(1, l.archive.LocalSegmentCount/archivedRunsPerWindow)
+	if slices.Contains(manifest.runs, archiver.damaged) && endSegment*pagesPerSegment > firstPage {
+		firstPage = archiver.damaged.firstAddress.getPageNumber()
+	} else if !archiver.isLeader.Load() || endSegment < firstPage/pagesPerSegment+minSegmentCount {
+		return
+	}
+	if archiver.isAppending() {
+		return
+	}
+	job := l.addIndexJob(makeAddress(firstPage, 0), makeAddress(endSegment*pagesPerSegment, 0))
+	job.pinned = l.acquireVersion()
+	for index, input := range job.pinned.runs {
+		if input.endAddress > job.firstAddress && job.pinned.getFirstAddress(index) < job.output.endAddress {
+			job.inputs = append(job.inputs, input)
+		}
+	}
+	job.buffers = make([]byte, len(job.inputs)*ioChunkBytes)
+	job.catalogBuilder = catalogBuilder{nextSegment: firstPage / pagesPerSegment, endSegment: endSegment, nextPage: firstPage}
+	for _, earlier := range manifest.runs {
+		if earlier.endAddress <= job.firstAddress {
+			job.catalogBuilder.maxTimestamp = earlier.maxTimestamp
+		}
+	}
+}
+
+// startArchivedMerge merges the longest sequence of the newest runs that is mergeWidth times as large as its first. It leaves
+// out those that a replica has yet to verify, as far as this one can tell.
+func (l *Log) startArchivedMerge() {
+	archiver, current := &l.archiveProgress.index, l.acquireVersion()
+	defer l.releaseVersion(current)
+	if !archiver.isLeader.Load() {
+		return
+	}
+	candidates := slices.DeleteFunc(slices.Clone(current.archived), func(candidate *run) bool {
+		return candidate.endAddress > current.firstLocalAddress ||
+			slices.ContainsFunc(archiver.jobs, func(job *indexJob) bool { return job.pinned == nil && job.output.endAddress >= candidate.endAddress })
+	})
+	for index, first := range candidates {
+		firstAddress, last := first.objects.firstAddress, candidates[len(candidates)-1]
+		if last.endAddress.getPageNumber()-firstAddress.getPageNumber() >= mergeWidth*first.objects.getPageCount() {
+			job := l.addIndexJob(firstAddress, last.endAddress)
+			job.inputs, job.buffers = candidates[index:], l.makeArchivedBuffers(len(candidates)-index)
+			job.createWriter(l, last.maxTimestamp)
+			return
+		}
+	}
+}
+
+func (l *Log) getRunPartBytes() int { return cmp.Or(l.archive.RunPartBytes, defaultRunPartBytes) }
+
+// makeArchivedBuffers returns merge.buffers for inputCount archived runs.
+func (l *Log) makeArchivedBuffers(inputCount int) []byte {
+	return make([]byte, inputCount*max(cachedBlockBytes, l.getRunPartBytes()/archivedReadDivisor))
+}
+
+func (l *Log) addIndexJob(firstAddress, endAddress recordAddress) *indexJob {
+	job := &indexJob{merge: merge{firstAddress: firstAddress}, output: &archivedRun{
+		runSummary: runSummary{endAddress: endAddress}, id: [2]uint64{l.runtime.Random(), l.runtime.Random()}, firstAddress: firstAddress,
+		nodeBytes: uint64(cmp.Or(l.archive.RunNodeBytes, cachedBlockBytes)), partBytes: uint64(l.getRunPartBytes()),
+	}}
+	l.archiveProgress.index.jobs = append(l.archiveProgress.index.jobs, job)
+	return job
+}
+
+func (j *indexJob) createWriter(l *Log, maxTimestamp int64) {
+	j.output.maxTimestamp = maxTimestamp
+	j.writer = newRunWriter(l.openArchivedRun(j.output))
+}
+
+// continueIndexJob adds a batch of segments to the catalog, or stores one part. After an error of the archive it can be called again.
+func (l *Log) continueIndexJob(job *indexJob) (err error) {
+	if job.writer == nil {
+		builder := &job.catalogBuilder
+		if err = builder.addSegments(l, &job.catalog); err == nil && builder.nextSegment == builder.endSegment {
+			job.createWriter(l, builder.maxTimestamp)
+		}
+		return err
+	}
+	writer, partBytes := job.writer, int(job.output.partBytes)
+	throttle := l.maintenance.NewThrottle(func() int { return l.getIndexUrgency(job) })
+	for !job.hasAllNodes && len(writer.output) < partBytes {
+		previousBytes := len(writer.output)
+		if job.hasAllNodes, err = job.runStep(); err != nil {
+			return err
+		}
+		l.archive.ProgressCount.Add(1)
+		throttle.AddBytes(len(writer.output) - previousBytes)
+	}
+	job.output.runSummary = writer.run.runSummary
+	length := min(len(writer.output), partBytes)
+	if err := writer.run.objects.storePart(job.storedPartCount, writer.output[:length]); err != nil {
+		return err
+	}
+	writer.output, job.storedPartCount = slices.Delete(writer.output, 0, length), job.storedPartCount+1
+	return nil
+}
+
+// getIndexUrgency rises with each doubling of what the log has grown by since the end of job, relative to the job's size.
+func (l *Log) getIndexUrgency(job *indexJob) (urgency int) {
+	sealedPageCount := l.confirmedSegmentCount.Load() * l.segments.pagesPerSegment
+	laterPageCount := sealedPageCount - min(sealedPageCount, job.output.endAddress.getPageNumber())
+	for ; laterPageCount > job.output.getPageCount()/mergeWidth; laterPageCount /= 2 {
+		urgency++
+	}
+	return urgency
+}
+
+// releaseIndexJobs abandons the work of a closed log.
+func (l *Log) releaseIndexJobs() {
+	l.removeIndexJobs(func(*indexJob) bool { return true })
+	l.abandonIndexFetch()
+}

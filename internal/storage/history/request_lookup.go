@@ -1,0 +1,140 @@
+package history
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// maxLoggedRecordBytes bounds the records of a RequestLookup.
+const maxLoggedRecordBytes = 64 << 10
+
+// RequestLookup is what a log has of one request ID before an address.
+//
+// Addresses are equal on all replicas and records never change, so it stays true everywhere. The leader finds it off the apply
+// queue, and logs it before the command. FindRequest then searches only the newest records, with the same result as a full
+// search, so no replica waits for a disk or the archive. See journal/request-id-lookups.md.
+type RequestLookup struct {
+	actor      uint64
+	requestID  command.RequestID
+	endAddress recordAddress
+	// entries holds the records, the latest first.
+	entries []Entry
+}
+
+// StartRequestLookup returns the RequestLookup for all records of the view, but without the result of FindRequest.
+func (v *View) StartRequestLookup(actor uint64, requestID command.RequestID) *RequestLookup {
+	return &RequestLookup{actor: actor, requestID: requestID, endAddress: makeAddress(v.pageCount, v.openPage.recordCount)}
+}
+
+// WithRecords completes a result of StartRequestLookup, which may be nil. It returns nil if records are too large to be logged.
+func (r *RequestLookup) WithRecords(records []*meridianv1.TransactionRecord) *RequestLookup {
+	if r == nil {
+		return nil
+	}
+	sizeBytes := 0
+	for _, record := range records {
+		body := AppendBody(nil, record)
+		if sizeBytes += len(body); sizeBytes > maxLoggedRecordBytes {
+			return nil
+		}
+		r.entries = append(r.entries, Entry{GetPosition(record), body})
+	}
+	return r
+}
+
+// Append appends the encoding of r to buffer.
+func (r *RequestLookup) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(codec.AppendUint(buffer, r.actor), r.requestID[:]...), uint64(r.endAddress))
+	for _, entry := range r.entries {
+		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendInt(buffer, entry.Timestamp), entry.TransactionID), entry.Body)
+	}
+	return buffer
+}
+
+// loggedLookup is a decoded RequestLookup.
+type loggedLookup struct {
+	actor      uint64
+	requestID  command.RequestID
+	endAddress recordAddress
+	records    []*meridianv1.TransactionRecord
+}
+
+// SetRequestLookup takes an encoded RequestLookup, which FindRequest uses until the next call.
+func (l *Log) SetRequestLookup(encoded []byte) error {
+	reader := codec.NewReader(encoded)
+	l.lookup = loggedLookup{actor: reader.Uint()}
+	copy(l.lookup.requestID[:], reader.Raw(requestIDBytes))
+	for l.lookup.endAddress = recordAddress(reader.Uint()); reader.Len() > 0; {
+		record, err := new(Decoder).Decode(Entry{Position{reader.Int(), reader.Uint()}, reader.Bytes()})
+		if err != nil {
+			return err
+		}
+		l.lookup.records = append(l.lookup.records, record.CloneVT())
+	}
+	return reader.Err()
+}
+
+// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first. Without a RequestLookup
+// of that ID it may read any run, and waits for the archive if it needs that, since every replica must get the same answer.
+// After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridianv1.TransactionRecord {
+	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
+		return nil
+	}
+	var known loggedLookup
+	if l.lookup.actor == actor && l.lookup.requestID == requestID {
+		known = l.lookup
+	}
+	l.initializeView(&l.requestView)
+	defer l.requestView.Close()
+	l.requestView.waitsForArchive, l.requestView.minAddress = true, known.endAddress
+	records, err := l.requestView.FindRequest(actor, requestID)
+	if err != nil {
+		l.runtime.Fatal(err)
+		panic(err)
+	}
+	return append(records, known.records...)
+}
+
+// ScreenRequest decides, from memory alone, whether a command with a request ID can be logged at once, because no replica
+// will need more than its newest records to check it. If so, a lookup that is not nil must be logged before it. If not, the
+// caller needs View.FindRequest first. now is the wall time. The method is safe on any goroutine.
+func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64) (lookup *RequestLookup, mayLog bool) {
+	current := l.publishedVersion.Load()
+	if current.getFirstAddress(len(current.runs)) < current.droppableAddress {
+		// Another replica may have dropped a record that is in no run here.
+		return nil, l.IsRecentRequest(actor, requestID, now)
+	}
+	if milliseconds, isTimeOrdered := getRequestTime(requestID[:]); isTimeOrdered && current.maxRequestTime < milliseconds && milliseconds < maxOrderedTime {
+		return nil, true
+	}
+	key := makeRequestKey(actor, requestID[:])
+	mayContain := func(searched *run) bool {
+		isPossible, _ := searched.mayContainRequest(key, readCached)
+		return isPossible
+	}
+	for _, searched := range current.archived {
+		if searched.objects.firstAddress < current.firstLocalAddress && mayContain(searched) {
+			return nil, false
+		}
+	}
+	endAddress := current.getFirstAddress(len(current.runs))
+	if index := slices.IndexFunc(current.runs, mayContain); index >= 0 {
+		// A backlog has many delayed requests, which recentRequests checks faster than a lookup.
+		if endAddress = current.getFirstAddress(index); !l.recentRequests.isRemembered(key) || endAddress < current.droppableAddress {
+			return nil, false
+		}
+	}
+	return &RequestLookup{actor: actor, requestID: requestID, endAddress: endAddress}, true
+}
+
+// summarizeRequests sets the fields of v that ScreenRequest needs.
+func (v *version) summarizeRequests(manifest ArchiveManifest) {
+	for _, listed := range slices.Concat(v.archived, v.runs) {
+		v.maxRequestTime = max(v.maxRequestTime, int64(listed.requests.maxOrderedKey>>requestHashBits))
+	}
+	v.droppableAddress = makeAddress(min(manifest.getDroppablePageCount(), maxAddress.getPageNumber()), 0)
+}
