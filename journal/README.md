@@ -366,6 +366,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The loss of a rack during a move](rack-loss-during-move.md)
 - [An old disk after a promotion lost acknowledged actions](old-disk-after-promotion.md)
 - [Old disks of former voters forked a shard](old-disks-of-former-voters.md)
+- [A history's branches decide a fork](history-branches.md)
 - [One reader blocked the large queries of other credentials](reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)

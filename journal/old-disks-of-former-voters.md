@@ -39,6 +39,8 @@ The simulator has no fault for this case, so Go tests catch its three planted bu
 
 ## Limit
 
+This was the limit of the fourth release. [history-branches.md](history-branches.md) narrows it.
+
 The fork still starts if every majority of the present voters has a node that the images do not count: one that joined later, was dead or draining in them, or is no witness in a cluster of over nine nodes. No informed witness may be up either.
 Its actions are lost at first contact. Indexes do not name their history, so if the obsolete one has changed its members at a higher index by then, it is the other that is set aside.
 Topology versions do not either: if the obsolete topology group has committed changes, the nodes' caches mix both, which is a known issue. Both need an identifier of the history in stored formats.
