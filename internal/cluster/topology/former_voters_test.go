@@ -97,10 +97,13 @@ func TestObsoleteHistoryEndsWhenUnknownNodesStart(t *testing.T) {
 	}
 }
 
-// The obsolete topology has the higher version, or one that the present topology has too.
+// The obsolete topology has the higher version, or one that the present topology has too. After a power loss, both have a branch.
 func TestPresentTopologyReplacesAnObsoleteOne(t *testing.T) {
-	for _, isAhead := range []bool{false, true} {
-		c := startFormerVoters(t, 3)
+	for scenario := range 4 {
+		c, isAhead := startFormerVoters(t, 3), scenario%2 == 1
+		if hasPowerLoss := scenario >= 2; hasPowerLoss {
+			c.cutPower(4, 5, 6)
+		}
 		for id := uint64(100); id == 100 || isAhead && c.findAgent().State().Version <= c.nodes[6].agent.State().Version; id++ {
 			_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: id, Role: meridianv1.Role_ROLE_READER}))
 			c.check(err)
@@ -113,16 +116,16 @@ func TestPresentTopologyReplacesAnObsoleteOne(t *testing.T) {
 		c.RunFor(2 * time.Second)
 		expected := c.nodes[6].agent.State()
 		if expected.FindCredential(100) != nil {
-			t.Errorf("ahead %t: node 6 has credential 100 of the obsolete topology", isAhead)
+			t.Errorf("scenario %d: node 6 has credential 100 of the obsolete topology", scenario)
 		}
 		for id := uint32(1); id <= 6; id++ {
 			node := c.nodes[id]
 			if groups := node.agent.host.Status().ObsoleteGroups; (len(groups) == 2) != (id <= 3) {
-				t.Errorf("ahead %t: node %d has the obsolete groups %v, expected both on nodes 1 to 3 only", isAhead, id, groups)
+				t.Errorf("scenario %d: node %d has the obsolete groups %v, expected both on nodes 1 to 3 only", scenario, id, groups)
 			}
 			cached, _ := ReadCache(node.Disk().Files(), "/topology", node.initial, node.agent.options.Logger)
 			if !cached.EqualVT(expected.Topology) {
-				t.Errorf("ahead %t: node %d has cached %v, expected %v", isAhead, id, cached, expected)
+				t.Errorf("scenario %d: node %d has cached %v, expected %v", scenario, id, cached, expected)
 			}
 		}
 	}

@@ -26,16 +26,16 @@ const (
 // which the former voters resume. A node that answers and is no present voter knows nothing, which is the worst case.
 func ExploreFormerVoters(voterCount, knownCount, nodeCount int, mutation Mutation) error {
 	former, known := replicaSet(1<<voterCount-1), replicaSet(1<<knownCount-1)
-	otherSets := func(yield func(replicaSet) bool) {
-		for set := 0; set < 1<<(nodeCount-voterCount) && yield(replicaSet(set<<voterCount)); set++ {
-		}
+	var otherSets []replicaSet
+	for set := range 1 << (nodeCount - voterCount) {
+		otherSets = append(otherSets, replicaSet(set<<voterCount))
 	}
-	for intact := range otherSets {
+	for _, intact := range otherSets {
 		if count := intact.countMembers(); 2*count <= voterCount || count > voterCount {
 			continue
 		}
-		for silent := range otherSets {
-			for dead := range otherSets {
+		for _, silent := range otherSets {
+			for _, dead := range otherSets {
 				counted := silent & known
 				if mutation == ExemptDeadNodes {
 					counted &^= dead
