@@ -63,6 +63,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
 	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.FindDefaultMemoryLimit()), "memory that the process aims to stay within")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.RoundInterval, "round-interval", 0, "length of a round at full load, equal on all nodes (default from the cores and the cluster's size)")
 	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")
 	flags.DurationVar(&config.Scrub.Interval, "scrub-interval", scrub.DefaultInterval, "pause before each pass over the stored files")
 	flags.BoolVar(&config.AcceptsClockSteps, "accept-clock-steps", false, "follow every step of the system clocks without an operator, as on a development machine that sleeps")

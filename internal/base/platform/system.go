@@ -19,6 +19,7 @@ type System struct {
 	onFatal   func(error)
 	stopped   atomic.Bool
 	workers   workerPool
+	alarms    alarmPool
 	running   sync.WaitGroup
 	version   clusterversion.Gate
 
@@ -83,6 +84,7 @@ func (s *System) Stop() {
 	}
 	s.mutex.Unlock()
 	s.workers.close()
+	s.alarms.close()
 	s.running.Wait()
 }
 
@@ -111,7 +113,7 @@ func (q *systemQueue) Post(task func()) {
 }
 
 func (q *systemQueue) PostAfter(delay time.Duration, task func()) {
-	time.AfterFunc(delay, func() { q.Post(task) })
+	q.system.alarms.runAfter(delay, func() { q.Post(task) })
 }
 
 func (q *systemQueue) Close() {

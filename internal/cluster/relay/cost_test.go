@@ -7,8 +7,8 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/cluster/transport"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -121,9 +121,15 @@ func measureCosts(b *testing.B, shape clusterShape, actionsPerSecond int) {
 	isExternal := func(pair nodePair) bool { return c.getMachine(pair.source) != c.getMachine(pair.destination) }
 	var frameCount, writeCount, externalWriteCount, externalSocketCount float64
 	packets := packetCounter{unansweredTimes: map[nodePair]time.Duration{}}
-	c.onSend = func(pair nodePair, _ platform.Service) {
+	// An action and a read are each routed and received once.
+	callsPerSecond := 4 * float64(actionsPerSecond) / float64(c.nodeCount)
+	c.onSend = func(pair nodePair, service platform.Service) {
 		if frameCount++; writeTimes[pair] < c.Now() {
-			writeTimes[pair] = max(c.Now(), writeTimes[pair]+transport.GetWritePause(connectionCounts[pair.source]))
+			interval := round.Tuning{ProcessorCount: 8}.ComputeInterval(connectionCounts[pair.source], callsPerSecond)
+			if service == platform.ServiceRelay {
+				interval /= 2
+			}
+			writeTimes[pair] = c.Now().Truncate(interval) + interval
 			if writeCount++; isExternal(pair) {
 				externalWriteCount++
 				packets.addWrite(pair, c.Now())

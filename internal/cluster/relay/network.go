@@ -9,6 +9,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 )
 
 const (
@@ -33,6 +34,9 @@ const (
 // A relay states a message's source. That adds no trust: every node holds the key that certifies nodes.
 type Network struct {
 	platform.Network
+	// Rounds, if set before the first frame, counts the forwarded messages as load.
+	Rounds *round.Scheduler
+
 	// IsSlow, if set before the first frame, names the nodes that relay only when no other hop takes a message.
 	IsSlow func(platform.NodeID) bool
 
@@ -199,6 +203,7 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 		delayTickCount = destinationAcknowledgeTickCount
 		n.deliverMessage(m)
 	} else if m.kind != 0 {
+		n.Rounds.RecordCalls(1)
 		n.forwardMessage(m)
 	}
 	n.rerouteMessages(n.getLink(neighbor).receiveHeader(sequence, acknowledgement, n.tick.Load(), delayTickCount))

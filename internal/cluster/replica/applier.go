@@ -70,7 +70,7 @@ func (b *applyBatch) loadEntries(log *wal.Log) error {
 func (a *applier) ApplyQueue() platform.Queue { return a.queue }
 
 // ScheduleRound implements Group.
-func (a *applier) ScheduleRound(submit func()) { a.group.host.inbox.addSubmitter(submit) }
+func (a *applier) ScheduleRound(submit func()) { a.group.host.rounds.scheduleRound(submit) }
 
 // Propose implements Group.
 func (a *applier) Propose(leadership Leadership, data []byte) {
@@ -189,7 +189,6 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	a.backlogBytes.Add(addedBytes)
 	g.postHeldEntriesIfUrgent()
 	g.startPeriodIfDue()
-	g.finishTimingCommit()
 }
 
 func (g *group) getAppliedIndex() uint64 {

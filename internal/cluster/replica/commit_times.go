@@ -15,7 +15,7 @@ type CommitTimer interface {
 }
 
 // commitTimes has the times of each entry at its index modulo the length, which exceeds a machine's entries in flight.
-type commitTimes [64]struct{ syncTime, commitTime atomic.Int64 }
+type commitTimes [128]struct{ syncTime, commitTime atomic.Int64 }
 
 // GetCommitTimes implements CommitTimer.
 func (a *applier) GetCommitTimes(index uint64) (syncTime, commitTime time.Duration) {

@@ -36,6 +36,7 @@ type Host struct {
 	log     *wal.Log
 	start   startRecord
 	inbox   inbox
+	rounds  roundQueue
 	status  atomic.Pointer[Status]
 
 	loop platform.Queue
@@ -56,9 +57,8 @@ type Host struct {
 	groupsByID map[GroupID]*group
 	// changedGroups lists the groups that this pass has stepped.
 	changedGroups []*group
-	// usedInput and usedSubmitters are emptied slices for the inbox.
-	usedInput      input
-	usedSubmitters []func()
+	// usedInput has emptied slices for the inbox.
+	usedInput input
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups map[GroupID]bool
 	// formerReplicas holds the IDs of each group's latest replicas that have ended here.
@@ -80,11 +80,9 @@ type Host struct {
 	firstSegment uint64
 	dataVersion  dataVersion
 
-	now, lastTickTime time.Duration
-	tickCount         uint64
-	timing            electionTiming
-	// commitLatency estimates the median time from a proposal of this node to its commit.
-	commitLatency              time.Duration
+	now, lastTickTime          time.Duration
+	tickCount                  uint64
+	timing                     electionTiming
 	disk                       diskSpace
 	refused                    refusedSnapshot
 	counters                   Status

@@ -12,15 +12,12 @@ const maxInboxFrameBytes = 256 << 20
 
 // inbox collects the loop's input from other goroutines, and schedules one pass for all of it.
 type inbox struct {
-	loop              platform.Queue
-	runPass, runRound func()
+	loop    platform.Queue
+	runPass func()
 
 	mutex       sync.Mutex
 	pending     input
 	isScheduled bool
-	// submitters wait for the next round. isRoundScheduled is true from the first until a round finds none.
-	submitters       []func()
-	isRoundScheduled bool
 }
 
 // input is what one pass of the loop handles.
@@ -91,26 +88,11 @@ func (i *inbox) addTick() {
 	i.pending.hasTick = true
 }
 
-func (i *inbox) addSubmitter(submit func()) {
-	i.mutex.Lock()
-	i.submitters = append(i.submitters, submit)
-	wasScheduled := i.isRoundScheduled
-	i.isRoundScheduled = true
-	i.mutex.Unlock()
-	if !wasScheduled {
-		i.loop.Post(i.runRound)
-	}
-}
-
-// takeSubmitters exchanges the waiting submitters for the empty slice used. If there are any, the caller
-// must run a pass and schedule another round.
-func (i *inbox) takeSubmitters(used []func()) []func() {
+// expectPass announces a pass that the loop is about to run, so that no other is scheduled.
+func (i *inbox) expectPass() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	taken := i.submitters
-	i.submitters, i.isRoundScheduled = used, len(taken) > 0
-	i.isScheduled = i.isScheduled || len(taken) > 0
-	return taken
+	i.isScheduled = true
 }
 
 func (i *inbox) unlockAndSchedule() {

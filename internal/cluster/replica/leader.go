@@ -30,9 +30,6 @@ type leaderState struct {
 	// proposals are those of this pass.
 	proposals []*raftpb.Entry
 	reads     readState
-	// timedIndex is the entry, proposed at timedStart, whose commit latency is being measured, or 0.
-	timedIndex uint64
-	timedStart time.Duration
 	// During a transfer, which has lasted transferAge and fails at transferTimeout, proposals are dropped.
 	isTransferring               bool
 	transferAge, transferTimeout time.Duration
@@ -92,7 +89,6 @@ func (g *group) submitProposals() {
 	if l := &g.leading; len(l.proposals) > 0 {
 		g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.replica)), Entries: l.proposals})
 		l.proposals = resetSlice(l.proposals)
-		g.startTimingCommit()
 	}
 }
 

@@ -49,7 +49,7 @@ func (h *Host) runPass() {
 		mirror.pending = append(mirror.pending, h.writes.records...)
 	}
 	h.writes.flush(h.log, h.now)
-	h.outbox.flush()
+	h.flushOutbox()
 	h.startFollowerBatches()
 	if h.isStatusStale {
 		h.publishStatus()

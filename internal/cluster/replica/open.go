@@ -34,7 +34,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		start:          startRecord{node: options.NodeID},
 	}
 	h.timing = newElectionTiming(h.tuning)
-	h.inbox.runPass, h.inbox.runRound = h.runPass, h.runRound
+	h.inbox.runPass = h.runPass
 	if options.Positions != nil {
 		h.start.previous = options.Positions.Load()
 	}
@@ -51,6 +51,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h.snapshotServer = newSnapshotServer(h)
 	h.loop = h.runtime.NewQueue("raft")
 	h.inbox.loop = h.loop
+	h.rounds.initialize(options.Rounds, h.loop, h.runRound)
 	h.now = h.runtime.MonotonicTime()
 	h.restoreReplicas(state, found)
 	for _, directory := range h.directories.listObsolete() {

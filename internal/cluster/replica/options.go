@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 )
 
 // ID identifies a replica within its group. The high 32 bits are its node. The low 32 bits are 1 for an
@@ -46,6 +47,8 @@ type HostOptions struct {
 	// IsWaitingForSpace, if set, reports whether a machine's write waits for disk space. The disk then counts as
 	// full whatever free space it reports, as under a quota. It must not block.
 	IsWaitingForSpace func() bool
+	// Rounds may be nil. The machines then propose at once.
+	Rounds *round.Scheduler
 	// LogMirror is nil outside a simulation.
 	LogMirror *LogMirror
 	// Logger may be nil.

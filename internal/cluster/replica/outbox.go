@@ -3,46 +3,83 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // maxFrameBytes is the size at which a frame is sent without waiting for the end of the pass.
 const maxFrameBytes = 1 << 20
 
-// outbox collects the messages of one pass of the host's loop into one frame for each node.
+// outbox collects the messages of the host's loop into one frame for each node.
 type outbox struct {
 	network platform.Network
-	// builders[i] holds the frame for destinations[i]. Further builders are kept for reuse.
-	destinations []platform.NodeID
-	builders     []frameBuilder
+	// frames[:openCount] have a destination. The others are kept for reuse.
+	frames    []outgoingFrame
+	openCount int
+}
+
+type outgoingFrame struct {
+	frameBuilder
+	destination platform.NodeID
+	isUrgent    bool
+}
+
+// isUrgent is false for the periodic messages, for which no call waits: heartbeats, digests and appends without entries.
+func (m *message) isUrgent() bool {
+	if m.kind != messageRaft {
+		return m.kind != messageDigests
+	}
+	switch m.raft.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return false
+	case raftpb.MsgApp:
+		return len(m.raft.GetEntries()) > 0
+	default:
+		return true
+	}
 }
 
 func (o *outbox) addMessage(m *message) {
-	index := slices.Index(o.destinations, m.to.Node())
+	destination := m.to.Node()
+	index := slices.IndexFunc(o.frames[:o.openCount], func(frame outgoingFrame) bool { return frame.destination == destination })
 	if index < 0 {
-		index = len(o.destinations)
-		o.destinations = append(o.destinations, m.to.Node())
-		if index == len(o.builders) {
-			o.builders = append(o.builders, frameBuilder{})
+		if index, o.openCount = o.openCount, o.openCount+1; index == len(o.frames) {
+			o.frames = append(o.frames, outgoingFrame{})
 		}
+		o.frames[index].destination = destination
 	}
-	o.builders[index].addMessage(m)
-	if o.builders[index].totalBytes >= maxFrameBytes {
-		o.sendFrame(index)
+	frame := &o.frames[index]
+	frame.addMessage(m)
+	if frame.isUrgent = frame.isUrgent || m.isUrgent(); frame.totalBytes >= maxFrameBytes {
+		o.sendFrame(frame)
 	}
 }
 
 func (o *outbox) flush() {
-	for index := range o.destinations {
-		o.sendFrame(index)
+	for index := range o.openCount {
+		o.sendFrame(&o.frames[index])
 	}
-	o.destinations = o.destinations[:0]
+	o.openCount = 0
+}
+
+// flushUrgentFrames sends the frames that have an urgent message, and reports whether others remain.
+func (o *outbox) flushUrgentFrames() (hasDeferredFrames bool) {
+	for index := range o.openCount {
+		if frame := &o.frames[index]; frame.isUrgent {
+			o.sendFrame(frame)
+		} else if !frame.isEmpty() {
+			hasDeferredFrames = true
+		}
+	}
+	return hasDeferredFrames
 }
 
 // sendFrame ignores a dropped frame: every exchange is repeated on a later tick.
-func (o *outbox) sendFrame(index int) {
-	if builder := &o.builders[index]; !builder.isEmpty() {
-		o.network.Send(o.destinations[index], platform.ServiceRaft, builder.getParts()...)
-		builder.reset()
+func (o *outbox) sendFrame(frame *outgoingFrame) {
+	if !frame.isEmpty() {
+		o.network.Send(frame.destination, platform.ServiceRaft, frame.getParts()...)
+		frame.reset()
+		frame.isUrgent = false
 	}
 }

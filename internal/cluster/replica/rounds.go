@@ -1,57 +1,71 @@
 package replica
 
 import (
-	"time"
+	"sync"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 )
 
-// A round costs a write and a sync on each replica and four packets, however few calls it carries. The time between
-// two rounds therefore follows what a call waits for anyway: the disk, or the network. See journal/rounds.md.
-const (
-	minRoundInterval   = 500 * time.Microsecond
-	maxRoundInterval   = 5 * time.Millisecond
-	maxNetworkInterval = 3 * time.Millisecond
-	// idleWriteLatency is that of a node with CPU to spare, which it spends on closer rounds.
-	idleWriteLatency = 500 * time.Microsecond
-	// commitLatencyStepDivisor divides the estimate of the commit latency to give the step by which a sample moves it.
-	commitLatencyStepDivisor = 32
-)
+// roundQueue collects the machines that have something to propose, and starts the host's rounds: at round.PhasePropose, or
+// at once on an idle node. It is safe for concurrent use, except where a comment says otherwise.
+type roundQueue struct {
+	scheduler *round.Scheduler
+	// postRound posts Host.runRound to the loop.
+	postRound func()
 
-// computeRoundInterval returns the time between two rounds.
-func computeRoundInterval(writeLatency, commitLatency time.Duration) time.Duration {
-	networkInterval := min(commitLatency*2/3, maxNetworkInterval)
-	return min(max((writeLatency-idleWriteLatency)*3/2, networkInterval, minRoundInterval), maxRoundInterval)
+	mutex       sync.Mutex
+	submitters  []func()
+	isScheduled bool
+
+	// running, which holds the submitters of the present round, and isRunning belong to the loop.
+	running   []func()
+	isRunning bool
+}
+
+func (q *roundQueue) initialize(scheduler *round.Scheduler, loop platform.Queue, runRound func()) {
+	q.scheduler, q.postRound = scheduler, func() { loop.Post(runRound) }
+}
+
+// scheduleRound has submit, which may be nil, called in the next round.
+func (q *roundQueue) scheduleRound(submit func()) {
+	q.mutex.Lock()
+	if submit != nil {
+		q.submitters = append(q.submitters, submit)
+	}
+	wasScheduled := q.isScheduled
+	q.isScheduled = true
+	q.mutex.Unlock()
+	if !wasScheduled && !q.scheduler.Defer(round.PhasePropose, q.postRound) {
+		q.postRound()
+	}
+}
+
+// runSubmitters is called on the loop.
+func (q *roundQueue) runSubmitters() {
+	q.mutex.Lock()
+	q.running, q.submitters, q.isScheduled = q.submitters, q.running, false
+	q.mutex.Unlock()
+	for _, submit := range q.running {
+		submit()
+	}
+	q.running = resetSlice(q.running)
 }
 
 // runRound has the machines submit their batches, and sends them all in one pass.
 func (h *Host) runRound() {
-	submitters := h.inbox.takeSubmitters(h.usedSubmitters)
-	if len(submitters) > 0 {
-		h.loop.PostAfter(computeRoundInterval(h.writes.averageLatency, h.commitLatency), h.inbox.runRound)
-		for _, submit := range submitters {
-			submit()
-		}
-		h.runPass()
-	}
-	h.usedSubmitters = resetSlice(submitters)
+	h.inbox.expectPass()
+	h.rounds.runSubmitters()
+	h.rounds.isRunning = true
+	h.runPass()
+	h.rounds.isRunning = false
 }
 
-// startTimingCommit times the entry that was just proposed, unless an earlier one is being timed.
-func (g *group) startTimingCommit() {
-	if l := &g.leading; l.timedIndex == 0 {
-		l.timedIndex, l.timedStart = g.lastEntry.index+1, g.host.now
+// flushOutbox ends a pass. On a loaded node, a frame without an urgent message waits for the next round, whose appends it joins.
+func (h *Host) flushOutbox() {
+	if h.rounds.isRunning || h.isClosing() || h.rounds.scheduler.GetInterval() == 0 {
+		h.outbox.flush()
+	} else if hasDeferredFrames := h.outbox.flushUrgentFrames(); hasDeferredFrames {
+		h.rounds.scheduleRound(nil)
 	}
-}
-
-// finishTimingCommit is called after entries were dispatched. The estimate moves by a fixed ratio, so it approaches
-// the median and ignores stalls.
-func (g *group) finishTimingCommit() {
-	l, h := &g.leading, g.host
-	if l.timedIndex == 0 || g.dispatched.index < l.timedIndex {
-		return
-	}
-	step := h.commitLatency / commitLatencyStepDivisor
-	if h.now-l.timedStart < h.commitLatency {
-		step = -step
-	}
-	l.timedIndex, h.commitLatency = 0, max(h.commitLatency+step, minRoundInterval)
 }

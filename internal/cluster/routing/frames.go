@@ -104,6 +104,8 @@ func (r *Router) receiveCalls(source platform.NodeID, reader *codec.Reader) {
 		}
 	}
 	if reader.Err() == nil {
+		r.options.Rounds.RecordArrival()
+		r.options.Rounds.RecordCalls(len(scratch.calls))
 		route.submitLocally(scratch.calls)
 	}
 }
@@ -143,6 +145,8 @@ func (r *route) admitEmptyPacket() bool {
 
 func (r *Router) handlePacketFrame(source platform.NodeID, frame []byte) {
 	r.recordFrame(source)
+	r.options.Rounds.RecordArrival()
+	r.options.Rounds.RecordCalls(1)
 	reader := codec.NewReader(frame)
 	shard := reader.Uint()
 	if route := r.findRoute(shard); route == nil || !route.deliverPacket(reader.Rest()) {

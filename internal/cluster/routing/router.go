@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -24,6 +25,8 @@ type Options struct {
 	TickInterval time.Duration
 	// IsIsolated, if set, reports whether this node is cut off from the majority of every shard.
 	IsIsolated func() bool
+	// Rounds, which may be nil, learns the load and the times at which frames arrive.
+	Rounds *round.Scheduler
 }
 
 // Router is a Cluster and a PacketSender.
@@ -167,6 +170,7 @@ func (r *Router) GetLeader(shard command.ShardID) platform.NodeID {
 
 // Submit implements Submitter. It passes on the calls of one shard together, in their order.
 func (r *Router) Submit(calls []Call) {
+	r.options.Rounds.RecordCalls(len(calls))
 	table := r.table.Load()
 	scratch := getScratch()
 	defer scratch.release()

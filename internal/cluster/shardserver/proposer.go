@@ -62,9 +62,9 @@ const (
 	entryPacketBytes = 1 << 20
 	// maxQueuedCallBytes is the reservation.Limit.Base of the commands of one class that wait for an entry.
 	maxQueuedCallBytes = 32 << 20
-	// maxEntriesInFlight lets a call join the log while earlier entries replicate. Once those hold
+	// maxEntriesInFlight lets a call join the log while earlier entries replicate, even to a distant site. Once those hold
 	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
-	maxEntriesInFlight    = 12
+	maxEntriesInFlight    = 64
 	maxPipelinedCallCount = 512
 	maxSpareEntryBytes    = 256 << 10
 )

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
@@ -63,11 +62,6 @@ type connection struct {
 	wakeup, writerDone chan struct{}
 	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
 	writerIdle bool
-	// writerPaused is set if a Raft frame must signal the writer, which may be pausing. link.mutex guards it.
-	writerPaused bool
-	// pauseTimer and load belong to the writer.
-	pauseTimer *time.Timer
-	load       loadMeter
 	// pendingControl is a control byte for the writer to send, or 0.
 	pendingControl atomic.Uint32
 
@@ -84,7 +78,7 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn) *connection {
-	c := &connection{socket: socket, wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
+	c := &connection{socket: socket, wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
 	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {}}
 	return c
 }
@@ -200,9 +194,11 @@ func (c *connection) writeFrames() error {
 		}
 		select {
 		case <-c.wakeup:
-			// The sender that woke this goroutine usually has more to send. On a busy node, yielding
+			// The sender that woke this goroutine usually has more to send. Without rounds, yielding
 			// lets it finish, and so saves system calls.
-			runtime.Gosched()
+			if c.link.transport.rounds.Load().GetInterval() == 0 {
+				runtime.Gosched()
+			}
 		case <-c.closed:
 			return nil
 		}
@@ -227,10 +223,7 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	c.link.transport.framesSent.Add(uint64(frameCount))
 	c.link.transport.bytesSent.Add(uint64(byteCount))
 	c.link.transport.writeCount.Add(1)
-	if err = errors.Join(err, c.buffered.finishBatch()); err == nil {
-		c.pauseWriter(frameCount, byteCount)
-	}
-	return err
+	return errors.Join(err, c.buffered.finishBatch())
 }
 
 func (c *connection) writeControl(control byte) error {

@@ -36,8 +36,9 @@ type link struct {
 	// failedProbe is the latest one of detectConflict, on laneMain.
 	failedProbe atomic.Pointer[failedProbe]
 
-	mutex  sync.Mutex
-	queues [serviceCount]frameQueue
+	mutex    sync.Mutex
+	queues   [serviceCount]frameQueue
+	schedule writeSchedule
 	// connection is the one that this side writes frames to, or nil. If both sides dialled at once,
 	// each may write to a different one.
 	connection *connection
@@ -68,11 +69,8 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 		}
 	}
 	queued := l.queues[service].push(service, parts)
-	if queued && l.connection != nil && service != platform.ServiceStamp {
-		l.connection.wakeWriter()
-		if service == platform.ServiceRaft || service == platform.ServiceDetour {
-			l.connection.endPause()
-		}
+	if queued {
+		l.scheduleWrite(service)
 	}
 	return queued
 }
@@ -96,21 +94,20 @@ func (l *link) fallBackToMainLane() {
 		queue.chunks, queue.byteCount = append(queue.chunks, moved.chunks...), queue.byteCount+moved.byteCount
 	}
 	clear(l.queues[:])
-	if main.connection == nil {
+	if main.requestWrite(); main.connection == nil {
 		main.startDial()
-	} else {
-		main.connection.wakeWriter()
 	}
 }
 
-// takeChunks appends the next chunks to write, most urgent first, if connection is the current one.
+// takeChunks appends the next chunks to write, most urgent first, if a write is due and connection is the current one.
 func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.connection == connection {
+	if l.connection == connection && l.schedule.isDue {
 		for _, service := range servicesByPriority {
 			chunks = l.queues[service].take(chunks, serviceLimits[service].writeBytes)
 		}
+		l.schedule.isDue = l.hasFrames()
 	}
 	connection.writerIdle = len(chunks) == 0
 	return chunks
@@ -123,11 +120,8 @@ func (l *link) attach(connection *connection) {
 	defer l.mutex.Unlock()
 	l.failureCount, l.redialTime, l.failedAddress, l.exitReported = 0, 0, "", false
 	l.usesMainLane = false
-	if l.connection == nil {
-		l.connection = connection
-		l.countPeer(1)
-	} else if !connection.isDialled {
-		l.connection = connection
+	if l.connection == nil || !connection.isDialled {
+		l.connection, l.schedule.isDue = connection, true
 	}
 }
 
@@ -140,15 +134,8 @@ func (l *link) detach(connection *connection, failed bool) {
 		return
 	}
 	l.connection = nil
-	l.countPeer(-1)
 	if l.hasFrames() || failed && l.lane == laneMain {
 		l.startDial()
-	}
-}
-
-func (l *link) countPeer(change int64) {
-	if l.lane == laneMain {
-		l.transport.connectedPeerCount.Add(change)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 )
 
 const (
@@ -70,8 +71,8 @@ type Stats struct {
 // and large replies a third. Snapshots and large replies use the first while theirs cannot be dialled.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
-// accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load. No
-// timer delays a Raft frame, or any frame on a quiet connection.
+// accumulated, Raft first, and passes it to the kernel in one call, at once or in the node's next round:
+// see FollowRounds.
 //
 // A node that receives data sends something back within half a second. A sender that hears nothing for
 // DeadTimeout therefore closes the connection and dials again, instead of waiting for TCP's backoff.
@@ -84,8 +85,8 @@ type Transport struct {
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 
 	framesSent, bytesSent, framesDropped, writeCount atomic.Uint64
-	// connectedPeerCount counts the links of laneMain that have a connection.
-	connectedPeerCount atomic.Int64
+	// rounds is nil until FollowRounds.
+	rounds atomic.Pointer[round.Scheduler]
 	// hasBeenAccepted is set once any peer has accepted the lineage of this process.
 	hasBeenAccepted atomic.Bool
 	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
@@ -238,6 +239,7 @@ func (t *Transport) getPeer(id platform.NodeID) *peer {
 		created := &peer{id: id}
 		for index := range created.links {
 			created.links[index] = link{transport: t, peer: created, lane: lane(index)}
+			created.links[index].schedule.deferredTask = created.links[index].writeDeferredFrames
 		}
 		peers[id] = created
 		t.peers.Store(&peers)

@@ -312,27 +312,6 @@ func TestQueueYieldsOnlyWholeFrames(t *testing.T) {
 	}
 }
 
-func TestConnectionIsBusyOnlyWhileItsFrameRateIsHigh(t *testing.T) {
-	meter, now := loadMeter{}, time.Duration(0)
-	for _, phase := range []struct {
-		writeCount, frameCount int
-		interval               time.Duration
-		expected               bool
-	}{
-		{writeCount: 300, frameCount: 7, interval: time.Millisecond, expected: false},
-		{writeCount: 300, frameCount: 9, interval: time.Millisecond, expected: true},
-		{writeCount: 1, frameCount: 1000, interval: time.Second, expected: false},
-	} {
-		for range phase.writeCount {
-			now += phase.interval
-			meter.recordFrames(phase.frameCount, now)
-		}
-		if meter.isBusy != phase.expected {
-			t.Errorf("isBusy is %t after %+v", meter.isBusy, phase)
-		}
-	}
-}
-
 func FuzzReadFrames(f *testing.F) {
 	f.Add(append(appendFrameHeader(Preamble{Address: "a:1"}.append(nil), platform.ServiceCall, 3), "abc"...))
 	f.Add(appendFrameHeader(Preamble{lane: laneSnapshot}.append(nil), serviceControl, 0))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
@@ -37,8 +38,10 @@ type Config struct {
 	MemoryLimitBytes int64
 	// DeadNodeTimeout is that of topology.Tuning. It applies while this node leads the topology group.
 	DeadNodeTimeout time.Duration
-	Archive         archive.Config
-	Scrub           scrub.Options
+	// RoundInterval is round.Tuning.LoadedInterval.
+	RoundInterval time.Duration
+	Archive       archive.Config
+	Scrub         scrub.Options
 	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
 	AcceptsClockSteps bool
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
@@ -51,6 +54,9 @@ type Config struct {
 func (c *Config) resolve() (*meridianv1.NodeLocation, error) {
 	if c.MemoryLimitBytes < MinMemoryLimitBytes {
 		return nil, fmt.Errorf("--memory-limit of %d bytes: expected at least %d MiB", c.MemoryLimitBytes, MinMemoryLimitBytes>>20)
+	}
+	if c.RoundInterval != 0 && (c.RoundInterval < time.Millisecond || c.RoundInterval > round.MaxInterval) {
+		return nil, fmt.Errorf("--round-interval %v: expected 1ms to %v, or 0 for the default", c.RoundInterval, round.MaxInterval)
 	}
 	if c.ProfileAddress != "" && !isLoopback(c.ProfileAddress) {
 		return nil, fmt.Errorf("--pprof-listen %q: expected a loopback HOST:PORT, because pprof has no authentication", c.ProfileAddress)

@@ -18,6 +18,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/health"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
@@ -56,6 +57,7 @@ type CoreOptions struct {
 	// The remaining fields are optional.
 	ReplicaTuning      replica.Tuning
 	TopologyTuning     topology.Tuning
+	RoundTuning        round.Tuning
 	RouterTickInterval time.Duration
 	// Release is that of topology.Options.
 	Release string
@@ -87,6 +89,7 @@ type Core struct {
 	options   CoreOptions
 	agent     *topology.Agent
 	clock     *clusterclock.Clock
+	rounds    *round.Scheduler
 	detours   *detour.Network
 	health    *health.Table
 	relay     *relay.Network
@@ -113,6 +116,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger, AcceptsSteps: options.AcceptsClockSteps,
 	})
 	c.health = health.NewTable(health.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
+	c.rounds = round.NewScheduler(round.Options{Runtime: options.Runtime, GetClusterTime: c.clock.WallTime, Tuning: options.RoundTuning})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
@@ -130,8 +134,10 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	}
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.relay.IsSlow = c.health.IsSlow
+	c.relay.Rounds = c.rounds
 	c.router = routing.NewRouter(routing.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,
+		Rounds: c.rounds,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
 
@@ -147,7 +153,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
-		LogMirror: options.LogMirror, Topology: c.agent,
+		LogMirror: options.LogMirror, Topology: c.agent, Rounds: c.rounds,
 	})
 	if err != nil {
 		return nil, err
@@ -180,6 +186,7 @@ func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 
 // Close fails the waiting calls, closes the replicas and calls done.
 func (c *Core) Close(done func()) {
+	c.rounds.Close()
 	c.clock.Close()
 	c.health.Close()
 	c.router.Close()
@@ -203,8 +210,10 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 			}
 		}
 		c.health.SetRecordedSlowNodes(state.ListSlowNodes())
-		c.detours.SetMembers(listMemberIDs(state))
-		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.ChooseMaxDirectCount(len(members)))))
+		memberIDs, maxDirectCount := listMemberIDs(state), cmp.Or(c.options.MaxDirectCount, relay.ChooseMaxDirectCount(len(members)))
+		c.detours.SetMembers(memberIDs)
+		c.relay.SetLayout(relay.NewLayout(members, maxDirectCount))
+		c.rounds.SetPeerCount(min(len(memberIDs)-1, maxDirectCount))
 	}
 	if len(changes.Groups) > 0 {
 		c.detours.WatchLinks(state.ListGroupPeers(c.options.NodeID))

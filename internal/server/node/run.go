@@ -27,6 +27,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/cluster/transport"
@@ -242,6 +243,7 @@ func (p *process) start(ctx context.Context) error {
 		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
 	}
 	p.startTime, p.verifier.AwaitRevocations = p.runtime.MonotonicTime(), p.awaitRevocations
+	p.transport.FollowRounds(p.core.rounds)
 	p.transport.Start()
 	go p.findPeers(ctx)
 	go p.awaitReplicas(ctx)
@@ -271,6 +273,7 @@ func (p *process) openCore() (err error) {
 		ResidentBytes:  budget.residentBytes,
 		Shards:         shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
 		ReplicaTuning:  replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
+		RoundTuning:    round.Tuning{ProcessorCount: runtime.GOMAXPROCS(0), LoadedInterval: p.config.RoundInterval},
 		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: new(cpuMeter).measureLoad,
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,

@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
@@ -130,6 +131,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
+		RoundTuning: round.Tuning{IsAlwaysLoaded: drawElement(l.random, true, false), LoadedInterval: drawElement(l.random, time.Millisecond, round.MaxInterval)},
 		LogMirror:   n.checker.Mirror,
 		WrapNetwork: func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine {
