@@ -21,12 +21,14 @@ const contentSecurityPolicy = "default-src 'self'; connect-src https:; img-src d
 var files embed.FS
 
 // NodeInfo is the body of Path + "node". A page reads it, without a token, before it sends its token to an
-// address, and every second afterwards. The node's certificate and its health check disclose the same facts.
+// address, and every second afterwards. The node's certificate, its health check and the Date header disclose the same facts.
 type NodeInfo struct {
 	ClusterID string `json:"cluster_id"`
 	NodeID    uint32 `json:"node_id"`
 	// IsReady is false while the node cannot reach the cluster.
 	IsReady bool `json:"ready"`
+	// TimeMs is the cluster's time in Unix milliseconds, or 0 while the node does not know it.
+	TimeMs int64 `json:"time_ms"`
 }
 
 // NewHandler returns the handler of the paths under Path.

@@ -48,7 +48,9 @@ func (p *process) openGateway(config *tls.Config) {
 	p.gateway.Handle("GET "+tracing.Path, meridianv1.Role_ROLE_OPERATOR, p.tracer)
 	// The console's files hold no data. Its pages call the API with the viewer's own token.
 	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler(func() console.NodeInfo {
-		return console.NodeInfo{ClusterID: p.authority.ClusterID(), NodeID: p.identity.Node, IsReady: p.isReady()}
+		return console.NodeInfo{
+			ClusterID: p.authority.ClusterID(), NodeID: p.identity.Node, IsReady: p.isReady(), TimeMs: p.core.Clock().WallTime() / 1e6,
+		}
 	}))
 	codes := console.NewSignInCodes()
 	p.gateway.Handle("POST "+console.CreateCodePath, meridianv1.Role_ROLE_READER, http.HandlerFunc(codes.HandleCreate))

@@ -1,6 +1,7 @@
 // The cluster view.
 import { getStatus } from "./api.js";
 import { createChart } from "./chart.js";
+import { getClusterTime } from "./connection.js";
 import { createElement, createFigure, createRow, createSection } from "./elements.js";
 import { formatClock, formatEnum, formatInteger } from "./format.js";
 import { createTable } from "./tables.js";
@@ -9,6 +10,8 @@ import { createTable } from "./tables.js";
 
 const maxSampleCount = 120;
 const firstLatencyBoundMs = 0.25;
+/** After a longer pause between two polls, as during a visit to another view, their difference is no live rate. */
+const maxPauseMs = 3000;
 
 /** @type {{time: number, actionRate: number, readRate: number, p50: number, p99: number}[]} */
 const samples = [];
@@ -41,13 +44,13 @@ function getPercentileMs(counts, fraction) {
 
 /** @param {Message[]} nodes */
 function addSample(nodes) {
-  const time = Date.now();
+  const time = performance.now();
   if (previous) {
     const { nodes: before } = previous, seconds = (time - previous.time) / 1000;
     const bucketCount = Math.max(...nodes.map((node) => node.usage?.latency_counts?.length ?? 0));
     const counts = Array.from({ length: bucketCount }, (_, index) => sumGrowth(nodes, before, (usage) => usage.latency_counts?.[index]));
     samples.push({
-      time, p50: getPercentileMs(counts, 0.5), p99: getPercentileMs(counts, 0.99),
+      time: getClusterTime(), p50: getPercentileMs(counts, 0.5), p99: getPercentileMs(counts, 0.99),
       actionRate: sumGrowth(nodes, before, (usage) => usage.actions_committed_total) / seconds,
       readRate: sumGrowth(nodes, before, (usage) => usage.reads_total) / seconds,
     });
@@ -68,6 +71,9 @@ function describeReplica(replica) {
 }
 
 export async function renderCluster() {
+  if (previous && performance.now() - previous.time > maxPauseMs) {
+    [previous, samples.length] = [undefined, 0];
+  }
   const status = await getStatus();
   const /** @type {Message[]} */ nodes = status.nodes ?? [], /** @type {Message[]} */ shards = status.shards ?? [];
   addSample(nodes);

@@ -25,6 +25,14 @@ export const connection = {
   controller: new AbortController(),
 };
 
+/** The cluster's time minus the browser's, from the latest probe. */
+let clockOffsetMs = 0;
+
+/** Returns the cluster's time in Unix milliseconds. The browser's clock may be wrong. */
+export function getClusterTime() {
+  return Date.now() + clockOffsetMs;
+}
+
 /** @param {number} delayMs */
 export function sleep(delayMs) {
   return new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -51,6 +59,7 @@ async function probeNode(node) {
     if (info.cluster_id !== connection.clusterID || info.node_id !== node.id) {
       return "has been replaced by another server";
     }
+    clockOffsetMs = info.time_ms ? info.time_ms - Date.now() : clockOffsetMs;
     return info.ready ? "" : notReadyFailure;
   } catch {
     return "does not answer";

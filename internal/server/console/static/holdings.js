@@ -2,7 +2,7 @@
 import { callLedger, findInLedger } from "./api.js";
 import { describeEffect } from "./effects.js";
 import { createElement, createFigure, createForm, createLink, createNoRecord, createRow, createSection, formatFragment, openView } from "./elements.js";
-import { convertToTimestamp, formatBytes, formatEnum, formatInteger, formatTime, parseID, parseTime } from "./format.js";
+import { convertToTimestamp, formatBytes, formatEnum, formatError, formatInteger, formatTime, parseID, parseTime } from "./format.js";
 import { createRecordTable, createTransactionLink } from "./records.js";
 import { createPagedTable, createTable, splitIntoPages } from "./tables.js";
 
@@ -54,12 +54,24 @@ function createOrderTable(account) {
   });
 }
 
-/** @param {string} account @param {Record<string, string>} filter */
-function createHistoryTable(account, filter) {
+const historyTitle = "History, newest first";
+
+/** Throws if filter is invalid. @param {string} account @param {Record<string, string>} filter */
+function createFilteredRecordTable(account, filter) {
   const itemType = filter.type ? Number(parseID("Item type", filter.type, 32)) : 0;
   const query = { account, kind: filter.kind, before: filter.before ? { timestamp: convertToTimestamp(parseTime("Time", filter.before)) } : undefined };
-  const table = createRecordTable("History, newest first", "list_history", query, itemType ? (effect) => effect.item_type === itemType : undefined);
-  const labels = { type: "Item type", kind: "Kind, such as kill or place order", before: "Before (UTC): 2027-01-31 18:30" };
+  return createRecordTable(historyTitle, "list_history", query, itemType ? (effect) => effect.item_type === itemType : undefined);
+}
+
+/** An invalid filter gives an error below its form. @param {string} account @param {Record<string, string>} filter */
+function createHistoryTable(account, filter) {
+  let table;
+  try {
+    table = createFilteredRecordTable(account, filter);
+  } catch (error) {
+    table = { section: createSection(historyTitle, createElement("p", { class: "bad" }, formatError(error))), appendPage: async () => {} };
+  }
+  const labels = { type: "Item type", kind: "Kind (exact case), such as kill or place order", before: "Before (UTC): 2027-01-31 18:30" };
   table.section.firstElementChild?.after(createForm(labels, filter, "Filter", (values) => openView(formatFragment(`account/${account}`, values))));
   return table;
 }

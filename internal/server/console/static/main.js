@@ -1,7 +1,7 @@
 // Shows the view that the URL's fragment names: #VIEW/ID?OPTIONS. #code=CODE or #token=TOKEN signs in, and may add &cluster=ID and &view=VIEW/ID.
 import { cancelViewRequests, createSignInCode, deleteToken, getRetryError, getStatus, getToken, redeemSignInCode, signIn } from "./api.js";
 import { renderCluster } from "./cluster.js";
-import { connection, describeNode, sleep, startMonitoring } from "./connection.js";
+import { connection, describeNode, getClusterTime, sleep, startMonitoring } from "./connection.js";
 import { createButton, createElement, createForm, createNote, openView, patchChildren } from "./elements.js";
 import { containsCredential, formatClock, formatError } from "./format.js";
 import { renderAccount, renderItem } from "./holdings.js";
@@ -26,7 +26,7 @@ const views = {
 const [main, alerts, source, signOutButton] = ["main", "#alerts", "#source", "#sign-out"].map((selector) => /** @type {HTMLElement} */ (document.querySelector(selector)));
 
 /** The state of the present view. Each visit has its own, so a late answer cannot change a later visit. */
-let visit = { readTime: 0, isLive: false, error: "" };
+let visit = { readTime: 0, readClusterTime: 0, isLive: false, error: "" };
 
 /** Moves the sign-in to the node that the page reads from. "Sign out" there could not delete this origin's token. */
 async function openOnNode() {
@@ -57,7 +57,7 @@ function updateStatusLines() {
   const messages = [visit.error, getRetryError(), isStale ? `The data below is ${Math.floor(ageMs / 1000)} s old.` : ""].filter(Boolean);
   patchChildren(alerts, [...listConnectionAlerts(), ...messages.map((message) => createElement("p", {}, message))]);
   const age = !visit.isLive && ageMs > staleAgeMs ? `, ${ageMs < 60000 ? `${Math.floor(ageMs / 1000)} s` : `${Math.floor(ageMs / 60000)} min`} ago` : "";
-  patchChildren(source, [new Text(visit.readTime ? `Read at ${formatClock(visit.readTime)} UTC${age}` : "")]);
+  patchChildren(source, [new Text(visit.readTime ? `Read at ${formatClock(visit.readClusterTime)} UTC${age}` : "")]);
   signOutButton.hidden = !getToken();
 }
 
@@ -68,7 +68,7 @@ async function updateContent(content, render, isLive) {
     try {
       const nodes = await render();
       isLive ? patchChildren(content, nodes) : content.replaceChildren(...nodes);
-      Object.assign(ownVisit, { readTime: Date.now(), error: "" });
+      Object.assign(ownVisit, { readTime: Date.now(), readClusterTime: getClusterTime(), error: "" });
     } catch (error) {
       ownVisit.error = formatError(error);
       if (!ownVisit.readTime) {
@@ -120,7 +120,7 @@ function decodeParameter(text) {
 /** @param {string} signInError */
 function showView(signInError = "") {
   cancelViewRequests();
-  visit = { readTime: 0, isLive: false, error: "" };
+  visit = { readTime: 0, readClusterTime: 0, isLive: false, error: "" };
   main.replaceChildren(...(signInError ? [createElement("p", { class: "bad" }, signInError)] : []));
   updateStatusLines();
   const fragment = location.hash.slice(1);

@@ -1,7 +1,7 @@
 // The view of a book.
 import { callLedger } from "./api.js";
 import { createChart } from "./chart.js";
-import { createFigure, createNoRecord, createNote, createRow } from "./elements.js";
+import { createFigure, createLink, createNoRecord, createNote, createRow } from "./elements.js";
 import { formatInteger, formatMinute, parseID } from "./format.js";
 import { createRecordTable } from "./records.js";
 import { createTable } from "./tables.js";
@@ -58,12 +58,23 @@ function createCandleCharts(candles) {
   );
 }
 
+/** @param {number} ratePpm */
+function formatRate(ratePpm = 0) {
+  return `${ratePpm / 10000}%`;
+}
+
+/** @param {Message | undefined} fees Undefined for the default. */
+function createFeeTable(fees) {
+  const cells = fees ? [formatRate(fees.sale_rate_ppm), formatRate(fees.broker_rate_ppm), createLink("account", fees.recipient) || "burned"] : ["1% (the default)", "0%", "burned"];
+  return createTable("Fees", ["Sale fee", "Broker fee", "Recipient"], [cells]);
+}
+
 /** @param {string[]} parameters */
 export async function renderBook([id]) {
   const commodity = parseID("Commodity", id, 32);
-  /** @type {{bids?: Message[], asks?: Message[], candles?: Message[], halted?: boolean}} */
-  const { bids = [], asks = [], candles = [], halted } = (await callLedger({ read: { book: { commodity, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
-  if (bids.length + asks.length + candles.length === 0 && !halted && !(await callLedger({ list_history: { commodity, limit: 1 } })).history?.records) {
+  /** @type {{bids?: Message[], asks?: Message[], candles?: Message[], halted?: boolean, fees?: Message}} */
+  const { bids = [], asks = [], candles = [], halted, fees } = (await callLedger({ read: { book: { commodity, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
+  if (bids.length + asks.length + candles.length === 0 && !halted && !fees && !(await callLedger({ list_history: { commodity, limit: 1 } })).history?.records) {
     return [createNoRecord(`Book ${commodity} has never had a resting order or a trade.`)];
   }
   const formatPrice = (/** @type {string | undefined} */ price) => (price ? formatInteger(price) : "None");
@@ -72,6 +83,7 @@ export async function renderBook([id]) {
       createFigure(`Book ${commodity}`, halted ? "Halted" : "Trading", halted ? "bad" : "good"), createFigure("Best bid", formatPrice(bids[0]?.price)),
       createFigure("Best ask", formatPrice(asks[0]?.price)), createFigure("Last price", formatPrice(candles.at(-1)?.close)),
     ),
+    createFeeTable(fees),
     createCandleCharts(candles),
     createRow(
       createDepthChart(bids, asks),

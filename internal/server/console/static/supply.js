@@ -1,6 +1,7 @@
 // The view of faucets and sinks. It reads the history of the chosen range, and runs an audit only on request.
 import { postJSON } from "./api.js";
 import { createChart } from "./chart.js";
+import { getClusterTime } from "./connection.js";
 import { createButton, createElement, createFigure, createForm, createNote, createRow, createSection, formatFragment, openView, patchChildren } from "./elements.js";
 import { convertToTimestamp, formatClock, formatError, formatInteger, formatKind, formatMinute, formatTime, matchesKind, parseID, parseTime } from "./format.js";
 import { createLongTable, createTable } from "./tables.js";
@@ -23,7 +24,7 @@ const ranges = {
 async function getChanges(startMs, endMs) {
   const request = { start_timestamp: convertToTimestamp(startMs), end_timestamp: convertToTimestamp(endMs) };
   const { changes = [] } = await postJSON("/meridian.v1.Auditor/GetSupplyChanges", request);
-  return changes.map((/** @type {Message} */ { currency = 0, item_type: itemType = 0, kind, reason = 0, minted, burned }) => (
+  return changes.map((/** @type {Message} */ { currency = 0, item_type: itemType = 0, kind = "", reason = 0, minted, burned }) => (
     { startMs, currency, itemType, kind, reason, minted: BigInt(minted), burned: BigInt(burned) }));
 }
 
@@ -82,6 +83,7 @@ function createAssetRow(title, changes, selection) {
 /** Reads the intervals, the newest first, and shows each as it arrives. @param {Element} content @param {Selection} selection @param {(change: Change) => boolean} isSelected */
 async function showChanges(content, selection, isSelected) {
   const { startTimes, stepMs, endMs, options } = selection;
+  const emptyMessage = options.type || options.kind || options.reason ? "Nothing was minted or burned that matches the filter." : "Nothing was minted or burned.";
   /** The sums by interval lack the item type, and those by item type the interval, which keeps both lists short. */
   let byInterval = /** @type {Change[]} */ ([]), byItemType = /** @type {Change[]} */ ([]);
   for (const [index, startMs] of startTimes.entries()) {
@@ -89,7 +91,7 @@ async function showChanges(content, selection, isSelected) {
     byInterval = byInterval.concat(sumChanges(changes, ({ currency, kind, reason }) => `${currency} ${kind} ${reason}`));
     byItemType = sumChanges(byItemType.concat(changes.filter(({ itemType }) => itemType)), ({ itemType }) => itemType);
     const assets = [...Map.groupBy(byInterval, ({ currency }) => currency || Infinity)].sort(([left], [right]) => left - right);
-    const progress = index + 1 < startTimes.length ? `Incomplete: ${index + 1} of ${startTimes.length} intervals are read.` : assets.length > 0 ? "" : "Nothing was minted or burned.";
+    const progress = index + 1 < startTimes.length ? `Incomplete: ${index + 1} of ${startTimes.length} intervals are read.` : assets.length > 0 ? "" : emptyMessage;
     patchChildren(content, [
       createNote(`From ${formatMinute(startMs)} to ${endMs % minuteMs ? formatTime(convertToTimestamp(endMs)) : formatMinute(endMs)} UTC. ${progress}`),
       ...assets.map(([currency, group]) => createAssetRow(currency < Infinity ? `Currency ${currency}` : `Units of ${options.type ? `type ${options.type}` : "all item types"}`, group, selection)),
@@ -111,7 +113,7 @@ async function renderAudit() {
   const report = await postJSON("/meridian.v1.Auditor/Audit", {}, { maxAttemptCount: maxAuditAttemptCount });
   return [
     createRow(
-      createFigure(`Audit at ${formatTime(report.timestamp)} UTC`, report.passed ? "Passed" : "Failed", report.passed ? "good" : "bad"),
+      createFigure(report.timestamp ? `Audit at ${formatTime(report.timestamp)} UTC` : "Audit of an empty history", report.passed ? "Passed" : "Failed", report.passed ? "good" : "bad"),
       createFigure("Accounts", formatInteger(report.account_count)), createFigure("Items", formatInteger(report.item_count)),
     ),
     ...(report.violations ?? []).map((/** @type {string} */ violation) => createElement("p", { class: "bad" }, violation)),
@@ -126,26 +128,32 @@ function createAuditPrompt() {
   const note = createNote("An audit reads every row of every shard.");
   const button = createButton("Run an audit", () => {
     button.toggleAttribute("disabled", true);
-    renderAudit().then((nodes) => section.replaceWith(...nodes), (error) => (note.textContent = `The audit failed at ${formatClock(Date.now())} UTC. ${formatError(error)}`))
+    renderAudit().then((nodes) => section.replaceWith(...nodes), (error) => (note.textContent = `The audit failed at ${formatClock(getClusterTime())} UTC. ${formatError(error)}`))
       .finally(() => button.toggleAttribute("disabled", false));
   });
   const section = createSection("Totals since the start", createElement("footer", {}, button, note));
   return section;
 }
 
-/** @param {string[]} _ @param {Record<string, string>} options */
-export async function renderSupply(_, options) {
-  const rangeName = Object.hasOwn(ranges, options.range) ? options.range : "15m", { stepMs, count } = ranges[rangeName];
-  const endMs = options.before ? parseTime("Time", options.before) : (Math.floor(Date.now() / stepMs) + 1) * stepMs;
+/** Throws if a filter is invalid. @param {Element} content @param {string} rangeName @param {Record<string, string>} options */
+async function showSelectedChanges(content, rangeName, options) {
+  const { stepMs, count } = ranges[rangeName];
+  const endMs = options.before ? parseTime("Time", options.before) : (Math.floor(getClusterTime() / stepMs) + 1) * stepMs;
   const lastStartMs = Math.floor((endMs - 1) / stepMs) * stepMs;
   const itemType = options.type ? Number(parseID("Item type", options.type, 32)) : 0;
   const reason = options.reason && options.reason !== "0" ? Number(parseID("Reason", options.reason, 32)) : 0;
-  const isSelectedKind = (/** @type {string} */ kind) => !options.kind || matchesKind(kind, options.kind) || describeKind(kind) === options.kind;
+  const kindText = options.kind?.toLowerCase();
+  const isSelectedKind = (/** @type {string} */ kind) => !kindText || matchesKind(kind, kindText) || describeKind(kind) === kindText;
   const isSelected = (/** @type {Change} */ change) => (
-    (!itemType || change.itemType === itemType) && isSelectedKind(change.kind) && (!options.reason || change.reason === reason));
-  const content = createElement("div", { class: "content" }, createNote("Reading the history…"));
-  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, endMs, options, kinds: [] }, isSelected)
-    .catch((error) => content.prepend(createElement("p", { class: "bad" }, formatError(error))));
+    (!itemType || change.itemType === itemType) && isSelectedKind(change.kind.toLowerCase()) && (!options.reason || change.reason === reason));
+  content.append(createNote("Reading the history…"));
+  await showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, endMs, options, kinds: [] }, isSelected);
+}
+
+/** @param {string[]} _ @param {Record<string, string>} options */
+export async function renderSupply(_, options) {
+  const rangeName = Object.hasOwn(ranges, options.range) ? options.range : "15m", content = createElement("div", { class: "content" });
+  showSelectedChanges(content, rangeName, options).catch((error) => content.prepend(createElement("p", { class: "bad" }, formatError(error))));
   const rangeLinks = Object.entries(ranges).map(([name, { label }]) => {
     const link = createSupplyLink(label, { ...options, range: name });
     link.toggleAttribute("aria-current", name === rangeName);
