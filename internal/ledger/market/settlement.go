@@ -83,9 +83,9 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 	}
 }
 
-// SetPayablesAside takes the payables that c has for accounts out of their queue until RetryPayables. BuildSettlement
+// DeferPayables takes the payables that c has for accounts out of their queue until RetryPayables. BuildSettlement
 // made c, which will not commit.
-func (m *Market) SetPayablesAside(c *command.Command, accounts []uint64) {
+func (m *Market) DeferPayables(c *command.Command, accounts []uint64) {
 	for index := range c.Operations {
 		if operation := &c.Operations[index]; slices.Contains(accounts, operation.Account) {
 			b := m.findBook(operation.Asset)

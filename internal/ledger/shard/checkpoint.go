@@ -58,25 +58,25 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 func (s *Shard) AppendState(buffer []byte) []byte {
 	buffer = appendUints(buffer, stateFormatSectioned, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
 	buffer = s.channels.Append(s.slotMap.Append(buffer))
-	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
-		buffer = s.split.Append(buffer)
+	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.settlements.awaitsSettlements), s.splits.split != nil); s.splits.split != nil {
+		buffer = s.splits.split.Append(buffer)
 	}
-	buffer = s.sessions.append(buffer)
-	buffer = codec.AppendUint(buffer, uint64(len(s.blockedAccounts)))
-	for _, account := range slices.Sorted(maps.Keys(s.blockedAccounts)) {
-		buffer = appendUints(buffer, account, uint64(s.blockedAccounts[account]))
+	buffer = s.sessions.table.append(buffer)
+	buffer = codec.AppendUint(buffer, uint64(len(s.peers.blockedAccounts)))
+	for _, account := range slices.Sorted(maps.Keys(s.peers.blockedAccounts)) {
+		buffer = appendUints(buffer, account, uint64(s.peers.blockedAccounts[account]))
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(s.fences)))
-	for _, fence := range s.fences {
+	buffer = codec.AppendUint(buffer, uint64(len(s.fences.pending)))
+	for _, fence := range s.fences.pending {
 		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
 	}
-	buffer = codec.AppendUint(buffer, uint64(s.fragments.Len()))
-	s.prefetchFragments()
-	for f := s.reserved.first; f != nil; f = f.next {
-		buffer = s.appendFragment(buffer, f)
+	buffer = codec.AppendUint(buffer, uint64(s.fragments.byID.Len()))
+	s.fragments.prefetchFragments()
+	for f := s.fragments.reserved.first; f != nil; f = f.next {
+		buffer = s.fragments.appendFragment(buffer, f)
 	}
-	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return !f.reserved }) {
-		buffer = s.appendFragment(buffer, s.findFragment(id))
+	for _, id := range s.fragments.listFragmentIDs(func(f *fragment) bool { return !f.reserved }) {
+		buffer = s.fragments.appendFragment(buffer, s.fragments.findFragment(id))
 	}
 	return s.appendSections(buffer)
 }
@@ -104,16 +104,16 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	s.elapsedMs, s.transactionCount = reader.Uint(), reader.Uint()
 	s.slotMap = command.ReadSlotMap(&reader)
 	s.channels = channel.ReadSet(s.id, &reader)
-	if s.awaitsSettlements = reader.Bool(); reader.Bool() {
-		s.split = readSplit(&reader)
+	if s.settlements.awaitsSettlements = reader.Bool(); reader.Bool() {
+		s.splits.split = readSplit(&reader)
 	}
-	s.sessions.read(&reader, s.elapsedMs)
+	s.sessions.table.read(&reader, s.elapsedMs)
 	for range reader.Count() {
 		account := reader.Uint()
-		s.blockedAccounts[account] = command.ShardID(reader.Uint())
+		s.peers.blockedAccounts[account] = command.ShardID(reader.Uint())
 	}
 	for range reader.Count() {
-		s.fences = append(s.fences, pendingFence{command.ShardID(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint()})
+		s.fences.pending = append(s.fences.pending, pendingFence{command.ShardID(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint()})
 	}
 	for range reader.Count() {
 		encodedFragments = append(encodedFragments, reader.Bytes())
@@ -124,8 +124,8 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	return encodedFragments, s.readSections(&reader)
 }
 
-func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
-	encoded := appendUints(codec.AppendBytes(s.scratch.payload[:0], f.encoded), f.id, f.startMs, uint64(f.entry.Position.Timestamp),
+func (t *fragmentTable) appendFragment(buffer []byte, f *fragment) []byte {
+	encoded := appendUints(codec.AppendBytes(t.scratch.payload[:0], f.encoded), f.id, f.startMs, uint64(f.entry.Position.Timestamp),
 		uint64(f.voteClock), uint64(f.maxProposal), uint64(f.proposalCount), uint64(f.voteCount), uint64(f.decidingShard), uint64(f.settlementShard))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, f.entry.Sequenced), f.handedOff), f.reserved)
 	encoded = codec.AppendUint(encoded, uint64(len(f.participants)))
@@ -137,21 +137,21 @@ func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
 	} else if f.entry.HasWaited() {
 		encoded = codec.AppendBool(encoded, true)
 	}
-	s.scratch.payload = encoded
+	t.scratch.payload = encoded
 	return codec.AppendBytes(buffer, encoded)
 }
 
-func (s *Shard) restoreFragments(encodedFragments [][]byte) error {
+func (t *transactionProtocol) restoreFragments(encodedFragments [][]byte) error {
 	for _, encoded := range encodedFragments {
-		if err := s.restoreFragment(encoded); err != nil {
+		if err := t.restoreFragment(encoded); err != nil {
 			return fmt.Errorf("restore a pending transaction: %w", err)
 		}
 	}
 	return nil
 }
 
-func (s *Shard) restoreFragment(encoded []byte) error {
-	reader, f := codec.NewReader(encoded), s.allocateFragment()
+func (t *transactionProtocol) restoreFragment(encoded []byte) error {
+	reader, f := codec.NewReader(encoded), t.fragments.allocateFragment()
 	if f.decode(reader.Bytes()) != nil {
 		reader.Fail()
 	}
@@ -168,23 +168,23 @@ func (s *Shard) restoreFragment(encoded []byte) error {
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
 	}
-	s.selectLocalLegs(f)
-	s.trackFragment(f)
+	t.selectLocalLegs(f)
+	t.fragments.trackFragment(f)
 	if f.settlementShard != 0 {
-		s.settling[f.settlementShard] = struct{}{}
+		t.settlements.settling[f.settlementShard] = struct{}{}
 	}
 	if !reserved {
 		if reader.Len() > 0 && reader.Bool() {
-			s.queues.MarkWaiting(&f.entry, s.endsWhenItVotes(f))
+			t.fragments.queues.MarkWaiting(&f.entry, t.endsWhenItVotes(f))
 		}
-		s.queues.Insert(&f.entry)
+		t.fragments.queues.Insert(&f.entry)
 		return nil
 	}
-	s.attachPlan(f)
-	if err := s.economy.RestorePlan(&f.command, reader.Rest(), f.plan); err != nil {
+	t.fragments.attachPlan(f)
+	if err := t.economy.RestorePlan(&f.command, reader.Rest(), f.plan); err != nil {
 		return fmt.Errorf("transaction %d: %w", f.id, err)
 	}
-	s.reserve(f)
+	t.reserve(f)
 	f.voteClock = voteClock
 	return nil
 }

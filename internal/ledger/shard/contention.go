@@ -13,7 +13,7 @@ import "github.com/dovetailforge/meridian/internal/ledger/command"
 //   - A fragment that ends when it votes needs no turn. It is evaluated as soon as it exists or has all the other votes, and
 //     again together with each waiter ahead of it. Its position only keeps later reservations from starving it.
 
-func (s *Shard) hasContentionRules() bool { return s.entryVersion >= command.EntryVersion3 }
+func (s *sharedState) hasContentionRules() bool { return s.entryVersion >= command.EntryVersion3 }
 
 // mayEndOnAccounts reports whether any shard of the accounts of c can decide it.
 func mayEndOnAccounts(c *command.Command) bool {
@@ -21,25 +21,27 @@ func mayEndOnAccounts(c *command.Command) bool {
 }
 
 // endsWhenItVotes reports whether f is a barrier or a transaction or read that needs only this shard's vote.
-func (s *Shard) endsWhenItVotes(f *fragment) bool {
+func (t *transactionProtocol) endsWhenItVotes(f *fragment) bool {
 	return f.isBarrier() ||
-		mayEndOnAccounts(&f.command) && (s.isCoordinator(f) || s.isQueuedDecision(f)) &&
+		mayEndOnAccounts(&f.command) && (t.isCoordinator(f) || t.isQueuedDecision(f)) &&
 			f.decidingShard == 0 && f.voteCount == len(f.participants)
 }
 
-func (s *Shard) mayOvertake(f *fragment) bool { return s.hasContentionRules() && s.endsWhenItVotes(f) }
+func (t *transactionProtocol) mayOvertake(f *fragment) bool {
+	return t.hasContentionRules() && t.endsWhenItVotes(f)
+}
 
 // markWaiting records that f has met a reservation.
-func (s *Shard) markWaiting(f *fragment) {
-	if s.hasContentionRules() {
-		s.queues.MarkWaiting(&f.entry, s.endsWhenItVotes(f))
+func (t *transactionProtocol) markWaiting(f *fragment) {
+	if t.hasContentionRules() {
+		t.fragments.queues.MarkWaiting(&f.entry, t.endsWhenItVotes(f))
 	}
 }
 
 // tryVoteFirst reports whether the new attempt f, which is to be handed off to the shard of its other accounts, has
 // voted. If not, it has made that shard a participant.
-func (s *Shard) tryVoteFirst(f *fragment) bool {
-	if s.proposePosition(f, true); !s.queues.HasWaiter(&f.entry) && s.evaluateFragment(f) {
+func (t *transactionProtocol) tryVoteFirst(f *fragment) bool {
+	if t.proposePosition(f, true); !t.fragments.queues.HasWaiter(&f.entry) && t.evaluateFragment(f) {
 		return true
 	}
 	f.participants, f.decidingShard = append(f.participants, participant{shard: f.decidingShard}), 0
@@ -50,13 +52,13 @@ func (s *Shard) tryVoteFirst(f *fragment) bool {
 func (f *fragment) isDecidedOnAccounts() bool { return f.decidingShard != 0 && !f.command.UsesBook() }
 
 // isQueuedDecision reports whether f came in a messagePrepareDecision.
-func (s *Shard) isQueuedDecision(f *fragment) bool {
-	return len(f.participants) > 0 && !s.isCoordinator(f)
+func (t *transactionProtocol) isQueuedDecision(f *fragment) bool {
+	return len(f.participants) > 0 && !t.isCoordinator(f)
 }
 
 // handOffToQueuedDecision sends the coordinator's vote. It is no messageActionHandoff, because it must have no effect if the other
 // shard has refused meanwhile.
-func (s *Shard) handOffToQueuedDecision(f *fragment) {
+func (t *transactionProtocol) handOffToQueuedDecision(f *fragment) {
 	f.participants, f.voteCount = f.participants[:0], 0
-	s.sendHandoff(f, f.plan.AppendVote(s.beginMessage(messageVoteYes, f.id, s.clock.Value())))
+	t.sendHandoff(f, f.plan.AppendVote(t.beginMessage(messageVoteYes, f.id, t.clock.Value())))
 }

@@ -12,50 +12,50 @@ import (
 )
 
 // startTransaction begins a new attempt of the command in f, with this shard as its coordinator.
-func (s *Shard) startTransaction(f *fragment) {
-	if s.routeTransaction(f); s.startUnknownCheckout(f) {
+func (t *transactionProtocol) startTransaction(f *fragment) {
+	if t.routeTransaction(f); t.startUnknownCheckout(f) {
 		return
 	}
-	if s.canHandOff(f) {
+	if t.canHandOff(f) {
 		f.decidingShard, f.participants = f.participants[0].shard, f.participants[:0]
 	}
-	s.startAttempt(f)
+	t.startAttempt(f)
 }
 
-func (s *Shard) startAttempt(f *fragment) {
-	f.id = s.issueTransactionID()
-	if refusal := s.checkPeers(f); refusal != nil {
+func (t *transactionProtocol) startAttempt(f *fragment) {
+	f.id = t.issueTransactionID()
+	if refusal := t.peers.checkPeers(f); refusal != nil {
 		f.participants = f.participants[:0]
-		s.abortTransaction(f, 0, refusal)
+		t.abortTransaction(f, 0, refusal)
 		return
 	}
 	kind := messagePrepare
 	if f.isDecidedOnAccounts() && len(f.participants) > 0 {
 		kind = messagePrepareDecision
-	} else if f.isDecidedOnAccounts() && s.hasContentionRules() && s.tryVoteFirst(f) {
+	} else if f.isDecidedOnAccounts() && t.hasContentionRules() && t.tryVoteFirst(f) {
 		return
 	}
-	s.proposePosition(f, len(f.participants) == 0)
+	t.proposePosition(f, len(f.participants) == 0)
 	for _, p := range f.participants {
-		slots, _ := s.slotMap.FindSlots(p.shard)
-		message := codec.AppendBool(s.beginMessage(kind, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
-		s.sendMessage(p.shard, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
+		slots, _ := t.slotMap.FindSlots(p.shard)
+		message := codec.AppendBool(t.beginMessage(kind, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
+		t.sendMessage(p.shard, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
 	}
-	s.queueFragment(f)
+	t.queueFragment(f)
 }
 
 // routeTransaction finds the local legs of f, its participants and the shard of its book.
-func (s *Shard) routeTransaction(f *fragment) {
-	s.selectLocalLegs(f)
+func (t *transactionProtocol) routeTransaction(f *fragment) {
+	t.selectLocalLegs(f)
 	if f.command.UsesBook() {
-		f.decidingShard = s.slotMap.FindShard(command.BookSlot(f.command.Order.Commodity))
+		f.decidingShard = t.slotMap.FindShard(command.BookSlot(f.command.Order.Commodity))
 	}
 	if len(f.entry.Legs) == len(f.command.Legs) {
 		return
 	}
 	for _, leg := range f.command.Legs {
-		shard := s.slotMap.FindShard(command.AccountSlot(leg.Account))
-		if shard != s.id && f.findParticipant(shard) < 0 {
+		shard := t.slotMap.FindShard(command.AccountSlot(leg.Account))
+		if shard != t.id && f.findParticipant(shard) < 0 {
 			f.participants = append(f.participants, participant{shard: shard})
 		}
 	}
@@ -65,150 +65,150 @@ func (f *fragment) findParticipant(shard command.ShardID) int {
 	return slices.IndexFunc(f.participants, func(p participant) bool { return p.shard == shard })
 }
 
-func (s *Shard) handleProposal(f *fragment, proposal int64) {
+func (t *transactionProtocol) handleProposal(f *fragment, proposal int64) {
 	f.maxProposal = max(f.maxProposal, proposal)
 	if f.proposalCount++; f.proposalCount < len(f.participants) {
 		return
 	}
 	if len(f.participants) > 1 {
 		for _, p := range f.participants {
-			s.sendMessage(p.shard, s.beginMessage(messageSequence, f.id, f.maxProposal))
+			t.sendMessage(p.shard, t.beginMessage(messageSequence, f.id, f.maxProposal))
 		}
 	}
 	if f.isDecidedOnAccounts() {
 		f.voteCount++ // That shard decides instead of voting.
 	}
-	s.queues.Sequence(&f.entry, f.maxProposal)
+	t.fragments.queues.Sequence(&f.entry, f.maxProposal)
 }
 
-func (s *Shard) handleVoteYes(f *fragment, source command.ShardID, vote []byte) {
+func (t *transactionProtocol) handleVoteYes(f *fragment, source command.ShardID, vote []byte) {
 	f.participants[f.findParticipant(source)].vote = vote
 	if f.voteCount++; f.voteCount == len(f.participants) && f.reserved {
-		s.decideTransaction(f)
-	} else if !f.reserved && s.mayOvertake(f) {
-		s.evaluateFragment(f)
+		t.decideTransaction(f)
+	} else if !f.reserved && t.mayOvertake(f) {
+		t.evaluateFragment(f)
 	}
 }
 
 // collectVotes returns the participants' votes, in a slice that the next call reuses.
-func (s *Shard) collectVotes(f *fragment) [][]byte {
-	s.scratch.votes = s.scratch.votes[:0]
+func (t *transactionProtocol) collectVotes(f *fragment) [][]byte {
+	t.scratch.votes = t.scratch.votes[:0]
 	for _, p := range f.participants {
-		s.scratch.votes = append(s.scratch.votes, p.vote)
+		t.scratch.votes = append(t.scratch.votes, p.vote)
 	}
-	return s.scratch.votes
+	return t.scratch.votes
 }
 
 // decideTransaction commits a transaction whose fragments have all voted yes, or hands it off.
-func (s *Shard) decideTransaction(f *fragment) {
-	s.scratch.effects.Reset()
+func (t *transactionProtocol) decideTransaction(f *fragment) {
+	t.scratch.effects.Reset()
 	switch {
-	case f.decidingShard == s.id:
-		timestamp, refusal := s.decideLocally(f, f.plan.CreditLimit())
+	case f.decidingShard == t.id:
+		timestamp, refusal := t.books.decideLocally(f, f.plan.CreditLimit())
 		if refusal != nil {
-			s.abortTransaction(f, timestamp, refusal)
+			t.abortTransaction(f, timestamp, refusal)
 			return
 		}
-		s.commitTransaction(f, timestamp, s.collectVotes(f))
+		t.commitTransaction(f, timestamp, t.collectVotes(f))
 	case f.isDecidedOnAccounts() && len(f.participants) > 0:
-		s.handOffToQueuedDecision(f)
+		t.handOffToQueuedDecision(f)
 	case f.decidingShard != 0:
-		s.handOff(f)
+		t.handOff(f)
 	default:
-		s.commitTransaction(f, s.clock.IssueTimestamp(), s.collectVotes(f))
+		t.commitTransaction(f, t.clock.IssueTimestamp(), t.collectVotes(f))
 	}
 }
 
 // commitTransaction applies the coordinator's fragment, records the result, responds and tells the
 // participants. If a book decided, scratch holds its outcome or view, and its effects if it is local.
-func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) {
+func (t *transactionProtocol) commitTransaction(f *fragment, timestamp int64, votes [][]byte) {
 	c := &f.command
-	result := s.beginActionResult(f.id)
+	result := t.beginActionResult(f.id)
 	if c.Type.IsAction() {
-		refusal := s.economy.Decide(c, f.plan, votes, result)
+		refusal := t.economy.Decide(c, f.plan, votes, result)
 		if f.decidingShard == 0 {
-			refusal = cmp.Or(s.checkTimeWindow(c, timestamp), refusal)
+			refusal = cmp.Or(t.checkTimeWindow(c, timestamp), refusal)
 		}
 		if refusal != nil && f.decidingShard != 0 {
 			// That shard has made the same check, so an abort would leave half a transaction.
-			s.fail(fmt.Errorf("transaction %d is committed on shard %d, but its coordinator refuses it: %s", f.id, f.decidingShard, refusal.Message))
+			t.fail(fmt.Errorf("transaction %d is committed on shard %d, but its coordinator refuses it: %s", f.id, f.decidingShard, refusal.Message))
 			return
 		} else if refusal != nil {
-			s.abortTransaction(f, timestamp, refusal)
+			t.abortTransaction(f, timestamp, refusal)
 			return
 		}
 	}
-	s.sendCommit(f, timestamp)
-	response := s.beginResponse(timestamp)
+	t.sendCommit(f, timestamp)
+	response := t.beginResponse(timestamp)
 	switch c.Type {
 	case command.TypeRead:
-		s.respondToRead(f, votes, response)
-		s.release(f)
-		s.discardFragment(f)
+		t.reads.respondToRead(f, votes, response)
+		t.release(f)
+		t.discardFragment(f)
 		return
 	case command.TypeSettlement:
-		s.commitSettlement(f, votes, timestamp)
+		t.settlements.commitSettlement(f, votes, timestamp)
 	default:
-		s.commitAction(f, votes, timestamp, result)
+		t.commitAction(f, votes, timestamp, result)
 		response.Action = result
 	}
-	s.respondToAll(f, response)
-	s.discardFragment(f)
+	t.respondToAll(f, response)
+	t.discardFragment(f)
 }
 
-func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, result *meridianv1.ActionResult) {
+func (t *transactionProtocol) commitAction(f *fragment, votes [][]byte, timestamp int64, result *meridianv1.ActionResult) {
 	c := &f.command
 	var outcome *command.BookOutcome
 	if c.UsesBook() && !c.ConfiguresBook() {
-		outcome = &s.scratch.outcome
-		result.Order, result.CreatedItemIds = s.describeOutcome(c, outcome), result.CreatedItemIds[:0]
+		outcome = &t.scratch.outcome
+		result.Order, result.CreatedItemIds = t.books.describeOutcome(c, outcome), result.CreatedItemIds[:0]
 	}
-	s.release(f)
-	if itemID := s.economy.Commit(c, f.plan, votes, outcome, &s.scratch.effects); itemID != 0 {
+	t.release(f)
+	if itemID := t.economy.Commit(c, f.plan, votes, outcome, &t.scratch.effects); itemID != 0 {
 		result.CreatedItemIds = append(result.CreatedItemIds, itemID)
 	}
-	record := s.beginCoordinatorRecord(c, f.id, timestamp)
-	record.Result, record.Effects = result, s.scratch.effects.Effects()
-	s.appendCommitRecord(record)
+	record := t.beginCoordinatorRecord(c, f.id, timestamp)
+	record.Result, record.Effects = result, t.scratch.effects.Effects()
+	t.appendCommitRecord(record)
 	if c.Type == command.TypeFreezeAccount || len(c.Operator) > 0 {
-		s.cancelFrozenOrders(f, timestamp)
+		t.freezes.cancelFrozenOrders(f, timestamp)
 	}
-	s.counters.CommittedCount++
+	t.counters.CommittedCount++
 	if len(f.participants) > 0 || f.handedOff {
-		s.counters.CrossShardCount++
+		t.counters.CrossShardCount++
 	}
 }
 
 // sendCommit sends each participant the decision, with the items that it receives from other shards.
-func (s *Shard) sendCommit(f *fragment, timestamp int64) {
+func (t *transactionProtocol) sendCommit(f *fragment, timestamp int64) {
 	needsVotes := len(f.participants) > 0 && economy.NeedsVotes(&f.command)
 	for _, destination := range f.participants {
-		message := s.beginMessage(messageCommit, f.id, timestamp)
+		message := t.beginMessage(messageCommit, f.id, timestamp)
 		if needsVotes {
-			slots, _ := s.slotMap.FindSlots(destination.shard)
-			s.scratch.payload = s.economy.AppendArrivals(s.scratch.payload[:0], &f.command, slots)
-			message = codec.AppendBytes(message, s.scratch.payload)
+			slots, _ := t.slotMap.FindSlots(destination.shard)
+			t.scratch.payload = t.economy.AppendArrivals(t.scratch.payload[:0], &f.command, slots)
+			message = codec.AppendBytes(message, t.scratch.payload)
 		}
-		s.sendMessage(destination.shard, message)
+		t.sendMessage(destination.shard, message)
 	}
 }
 
 // abortTransaction ends an attempt without effects. timestamp is the clock of the shard that refused.
-func (s *Shard) abortTransaction(f *fragment, timestamp int64, refusal *meridianv1.Error) {
+func (t *transactionProtocol) abortTransaction(f *fragment, timestamp int64, refusal *meridianv1.Error) {
 	for _, p := range f.participants {
-		s.sendMessage(p.shard, s.beginMessage(messageAbort, f.id, 0))
+		t.sendMessage(p.shard, t.beginMessage(messageAbort, f.id, 0))
 	}
-	s.release(f)
+	t.release(f)
 	if f.command.Type.IsAction() && isFinal(refusal.Code) {
-		s.storeRejection(&f.command, f.id, timestamp, refusal)
+		t.requests.storeRejection(&f.command, f.id, timestamp, refusal)
 	} else if isRetryable(refusal.Code) {
-		s.counters.AbandonedCount++
+		t.counters.AbandonedCount++
 	}
 	if f.command.Type == command.TypeSettlement {
-		delete(s.settling, f.settlementShard)
+		delete(t.settlements.settling, f.settlementShard)
 	}
-	response := s.beginResponse(timestamp)
+	response := t.beginResponse(timestamp)
 	response.Error = refusal
-	s.respondToAll(f, response)
-	s.discardFragment(f)
+	t.respondToAll(f, response)
+	t.discardFragment(f)
 }

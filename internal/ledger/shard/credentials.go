@@ -58,7 +58,7 @@ func (s *Shard) ListRevokedCredentials() []uint64 { return slices.Clip(s.revoked
 
 // IsRevocationComplete reports whether credentialID is revoked, and has no undecided transaction on this shard.
 func (s *Shard) IsRevocationComplete(credentialID uint64) bool {
-	for _, f := range s.fragments.All() {
+	for _, f := range s.fragments.byID.All() {
 		if f.command.CredentialID == credentialID {
 			return false
 		}

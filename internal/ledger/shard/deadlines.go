@@ -16,7 +16,7 @@ const uncertainTimeRetryMs = 500
 func (s *Shard) SetLatestTime(latestTime int64) { s.clock.SetLatestTime(latestTime) }
 
 // checkTimeWindow returns the reason why c must not commit at timestamp, or nil. Only the deciding shard calls it.
-func (s *Shard) checkTimeWindow(c *command.Command, timestamp int64) *meridianv1.Error {
+func (s *sharedState) checkTimeWindow(c *command.Command, timestamp int64) *meridianv1.Error {
 	window, latestTime := c.TimeWindow, s.clock.LatestTime()
 	isUncertain := func(bound int64) bool { return timestamp < bound && bound <= latestTime }
 	switch {
@@ -29,14 +29,14 @@ func (s *Shard) checkTimeWindow(c *command.Command, timestamp int64) *meridianv1
 }
 
 // checkOrderExpiries returns an error if the result of c on its book depends on an expiry that may have passed since timestamp.
-func (s *Shard) checkOrderExpiries(c *command.Command, timestamp int64) *meridianv1.Error {
+func (s *sharedState) checkOrderExpiries(c *command.Command, timestamp int64) *meridianv1.Error {
 	if latestTime := s.clock.LatestTime(); latestTime > timestamp && s.market.DependsOnExpiry(c, timestamp, latestTime) {
 		return s.newUncertainTimeError(timestamp, "the expire_time of an order")
 	}
 	return nil
 }
 
-func (s *Shard) newUncertainTimeError(timestamp int64, deadline string) *meridianv1.Error {
+func (s *sharedState) newUncertainTimeError(timestamp int64, deadline string) *meridianv1.Error {
 	refusal := newUnavailableError("the cluster's time is uncertain: it is between %d and %d, and so is %s", timestamp, s.clock.LatestTime(), deadline)
 	refusal.RetryAfterMs = uncertainTimeRetryMs
 	return refusal

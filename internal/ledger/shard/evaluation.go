@@ -8,52 +8,52 @@ import (
 
 // evaluateFragment checks the guards of a fragment whose turn has come, and votes unless the answer
 // depends on how an earlier voter ends.
-func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
-	if s.isQueuedDecision(f) && f.voteCount == 0 {
+func (t *transactionProtocol) evaluateFragment(f *fragment) (voted bool) {
+	if t.isQueuedDecision(f) && f.voteCount == 0 {
 		return false
 	}
-	s.attachPlan(f)
-	verdict, refusal := s.checkGuards(f)
+	t.fragments.attachPlan(f)
+	verdict, refusal := t.checkGuards(f)
 	if verdict == economy.VerdictWait {
-		if refusal = s.findSilentHolder(f); refusal == nil {
-			s.markWaiting(f)
+		if refusal = t.peers.findSilentHolder(f); refusal == nil {
+			t.markWaiting(f)
 			return false
 		}
 	}
-	s.queues.Remove(&f.entry)
+	t.fragments.queues.Remove(&f.entry)
 	switch {
 	case refusal != nil:
-		s.refuseFragment(f, refusal)
+		t.refuseFragment(f, refusal)
 	case f.isBarrier():
-		s.observer.RetryReads(f.command.Actor)
-		s.respond(f.waiter, s.beginResponse(s.clock.Value()))
-		s.freeFragment(f)
-	case s.isQueuedDecision(f):
-		s.scratch.effects.Reset()
-		s.finishHandoff(f, handoffHeader{vote: f.participants[0].vote}, verdict, nil)
-		s.freeFragment(f)
-	case !s.isCoordinator(f):
-		s.reserve(f)
-		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginMessage(messageVoteYes, f.id, f.voteClock)))
+		t.observer.RetryReads(f.command.Actor)
+		t.respond(f.waiter, t.beginResponse(t.clock.Value()))
+		t.fragments.freeFragment(f)
+	case t.isQueuedDecision(f):
+		t.scratch.effects.Reset()
+		t.finishHandoff(f, handoffHeader{vote: f.participants[0].vote}, verdict, nil)
+		t.fragments.freeFragment(f)
+	case !t.isCoordinator(f):
+		t.reserve(f)
+		t.sendMessage(getCoordinator(f.id), f.plan.AppendVote(t.beginMessage(messageVoteYes, f.id, f.voteClock)))
 	case f.voteCount == len(f.participants):
-		s.decideTransaction(f)
+		t.decideTransaction(f)
 	default:
-		s.reserve(f)
+		t.reserve(f)
 	}
 	return true
 }
 
-func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
+func (t *transactionProtocol) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	switch {
 	case f.command.Type == command.TypeRead:
-		return s.evaluateRead(f)
-	case f.command.Type == command.TypeFreezeAccount && s.blocksUnfreeze(&f.command):
+		return t.readBudget.evaluateRead(f)
+	case f.command.Type == command.TypeFreezeAccount && t.freezes.blocksUnfreeze(&f.command):
 		return economy.VerdictNo, newUnconfirmedFreezeError(f.command.Actor)
 	case f.command.HasMoveLimit:
-		return s.evaluateLimitedMove(f)
+		return t.moveBudget.evaluateLimitedMove(f)
 	case !f.isBarrier():
-		return s.economy.Evaluate(&f.command, f.plan)
-	case s.economy.HasReservations(f.command.Actor):
+		return t.economy.Evaluate(&f.command, f.plan)
+	case t.economy.HasReservations(f.command.Actor):
 		return economy.VerdictWait, nil
 	default:
 		return economy.VerdictYes, nil
@@ -62,15 +62,15 @@ func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 
 // refuseFragment votes no. Unless f is a read, it must not have voted on a participant, and must not
 // have been handed off on the coordinator.
-func (s *Shard) refuseFragment(f *fragment, refusal *meridianv1.Error) {
+func (t *transactionProtocol) refuseFragment(f *fragment, refusal *meridianv1.Error) {
 	if f.command.Type == command.TypeSettlement {
-		s.reportBlockedPayees(f)
+		t.settlements.reportBlockedPayees(f)
 	}
-	if s.isCoordinator(f) {
-		s.abortTransaction(f, s.clock.Value(), refusal)
+	if t.isCoordinator(f) {
+		t.abortTransaction(f, t.clock.Value(), refusal)
 		return
 	}
-	s.sendRefusal(f.id, refusal)
-	s.release(f)
-	s.discardFragment(f)
+	t.sendRefusal(f.id, refusal)
+	t.release(f)
+	t.discardFragment(f)
 }

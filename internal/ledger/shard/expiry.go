@@ -14,33 +14,33 @@ const (
 )
 
 // expireOrders removes a bounded number of the orders that the entry's wall time has passed.
-func (s *Shard) expireOrders() {
-	s.entryExpiryCount = 0
-	if next := s.market.NextExpireTime(); next == 0 || next > s.clock.WallTime() {
+func (b *bookExecutor) expireOrders() {
+	b.entryExpiryCount = 0
+	if next := b.market.NextExpireTime(); next == 0 || next > b.clock.WallTime() {
 		return
 	}
-	s.scratch.effects.Reset()
-	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
-		s.recordOwnTransaction(kindExpiry)
+	b.scratch.effects.Reset()
+	if b.market.ExpireOrders(b.clock.WallTime(), &b.scratch.effects) {
+		b.recordOwnTransaction(kindExpiry)
 	}
 }
 
 // issueUnexpiredTimestamp returns a new timestamp at which the book of commodity has no expired order, after closing
 // those that it has. It returns an error if they are too many for this entry. It resets the effects in scratch.
-func (s *Shard) issueUnexpiredTimestamp(commodity uint32) (int64, *meridianv1.Error) {
-	maxCount := max(maxEntryExpiryCount, s.entryExpiryCount+minCommandExpiryCount)
+func (b *bookExecutor) issueUnexpiredTimestamp(commodity uint32) (int64, *meridianv1.Error) {
+	maxCount := max(maxEntryExpiryCount, b.entryExpiryCount+minCommandExpiryCount)
 	for {
-		timestamp := s.clock.IssueTimestamp()
-		if !s.market.HasExpiredOrders(commodity, timestamp) {
+		timestamp := b.clock.IssueTimestamp()
+		if !b.market.HasExpiredOrders(commodity, timestamp) {
 			return timestamp, nil
 		}
-		if s.entryExpiryCount == maxCount {
+		if b.entryExpiryCount == maxCount {
 			return timestamp, newUnavailableError("the book of commodity %d is closing its expired orders", commodity)
 		}
-		limit := maxCount - s.entryExpiryCount
-		s.entryExpiryCount += s.market.ExpireBookOrders(commodity, timestamp, limit, &s.scratch.effects)
-		s.recordOwnTransaction(kindExpiry)
-		s.scratch.effects.Reset()
+		limit := maxCount - b.entryExpiryCount
+		b.entryExpiryCount += b.market.ExpireBookOrders(commodity, timestamp, limit, &b.scratch.effects)
+		b.recordOwnTransaction(kindExpiry)
+		b.scratch.effects.Reset()
 	}
 }
 

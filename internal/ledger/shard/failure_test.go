@@ -18,11 +18,11 @@ func TestRefusalAfterHandoffIsAFailure(t *testing.T) {
 	c.requireBalance(payee, 10)
 
 	coordinator := c.shards[1]
-	attempt := coordinator.attempts.Get(getRequestKey(c.compile(request)))
+	attempt := coordinator.fragments.attempts.Get(getRequestKey(c.compile(request)))
 	// The fourth field of a vote is the number of items that moved.
 	vote := new(economy.Plan).AppendVote(nil)
 	vote = append(appendUints(vote[:3:3], command.MaxTransactionItemCount+1), vote[4:]...)
-	coordinator.commitTransaction(attempt, coordinator.Clock(), [][]byte{vote})
+	coordinator.transactions.commitTransaction(attempt, coordinator.Clock(), [][]byte{vote})
 	if err := coordinator.Failure(); err == nil || !strings.Contains(err.Error(), "is committed on shard 2") {
 		t.Fatalf("failure %v, expected one that names the commit on shard 2", err)
 	}

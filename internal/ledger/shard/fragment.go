@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/freelist"
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
@@ -21,7 +22,7 @@ type fragment struct {
 	plan *economy.Plan
 	// startMs is the shard's elapsedMs when the fragment arrived.
 	startMs uint64
-	// tracked is true once the fragment is in Shard.fragments. One that ends at once never is.
+	// tracked is true once the fragment is in the fragmentTable. One that ends at once never is.
 	tracked bool
 	// reserved is true once the fragment has voted yes, at voteClock, and holds its plan's reservations.
 	reserved       bool
@@ -75,8 +76,22 @@ func (f *fragment) isBarrier() bool { return f.command.Type == command.TypeQuery
 // maxReusedOperationCount bounds the memory that a large transaction leaves behind.
 const maxReusedOperationCount = 128
 
-func (s *Shard) allocateFragment() *fragment {
-	if f := s.freeFragments.Pop(); f != nil {
+// fragmentTable holds the undecided fragments, and recycles the others.
+type fragmentTable struct {
+	*sharedState
+
+	// byID is indexed by transaction ID. attempts has the fragments that this shard coordinates, by request ID.
+	byID     hashtable.IDTable[*fragment]
+	attempts hashtable.Table[requestKey, *fragment]
+	// A fragment is in queues until it votes, and in reserved from a yes vote until its decision.
+	queues        *ordering.Queues[*fragment]
+	reserved      fragmentList
+	freeFragments freelist.List[fragment]
+	freePlans     freelist.List[economy.Plan]
+}
+
+func (t *fragmentTable) allocateFragment() *fragment {
+	if f := t.freeFragments.Pop(); f != nil {
 		return f
 	}
 	f := &fragment{}
@@ -85,28 +100,28 @@ func (s *Shard) allocateFragment() *fragment {
 }
 
 // attachPlan gives f a plan, unless it has one.
-func (s *Shard) attachPlan(f *fragment) {
+func (t *fragmentTable) attachPlan(f *fragment) {
 	if f.plan != nil {
 		return
 	}
-	if f.plan = s.freePlans.Pop(); f.plan == nil {
+	if f.plan = t.freePlans.Pop(); f.plan == nil {
 		f.plan = &economy.Plan{}
 	}
 }
 
 // prefetchFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
-func (s *Shard) prefetchFreePlans() {
-	if second := s.freePlans.Peek(1); second != nil {
-		s.freePlans.Peek(0).Prefetch()
+func (t *fragmentTable) prefetchFreePlans() {
+	if second := t.freePlans.Peek(1); second != nil {
+		t.freePlans.Peek(0).Prefetch()
 		cpucache.Prefetch(second)
 	}
 }
 
 // trimFreeLists follows each tick.
-func (s *Shard) trimFreeLists() {
-	s.freeFragments.Trim()
-	s.freePlans.Trim()
-	s.queues.Trim()
+func (t *fragmentTable) trimFreeLists() {
+	t.freeFragments.Trim()
+	t.freePlans.Trim()
+	t.queues.Trim()
 }
 
 // prefetchLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
@@ -119,15 +134,15 @@ func (f *fragment) prefetchLists(operationCount int) {
 }
 
 // freeFragment recycles a fragment that is neither queued nor reserved.
-func (s *Shard) freeFragment(f *fragment) {
+func (t *fragmentTable) freeFragment(f *fragment) {
 	if f.tracked {
-		s.fragments.Delete(hashtable.ID(f.id))
-		if s.isCoordinator(f) && f.command.Type.IsAction() {
-			s.attempts.Delete(getRequestKey(&f.command))
+		t.byID.Delete(hashtable.ID(f.id))
+		if t.isCoordinator(f) && f.command.Type.IsAction() {
+			t.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
 	if f.plan != nil && !f.plan.IsLarge() {
-		s.freePlans.Push(f.plan)
+		t.freePlans.Push(f.plan)
 	}
 	clear(f.participants)
 	f.command.Reset()
@@ -137,18 +152,18 @@ func (s *Shard) freeFragment(f *fragment) {
 	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
 	if cap(f.command.Operations) <= maxReusedOperationCount {
-		s.freeFragments.Push(f)
+		t.freeFragments.Push(f)
 	}
 }
 
 // findFragment returns the undecided fragment of transactionID, or nil.
-func (s *Shard) findFragment(transactionID uint64) *fragment {
-	return s.fragments.Get(hashtable.ID(transactionID))
+func (t *fragmentTable) findFragment(transactionID uint64) *fragment {
+	return t.byID.Get(hashtable.ID(transactionID))
 }
 
 // listFragmentIDs returns the transaction IDs of the undecided fragments that isSelected accepts, ascending.
-func (s *Shard) listFragmentIDs(isSelected func(*fragment) bool) (ids []uint64) {
-	for id, f := range s.fragments.All() {
+func (t *fragmentTable) listFragmentIDs(isSelected func(*fragment) bool) (ids []uint64) {
+	for id, f := range t.byID.All() {
 		if isSelected(f) {
 			ids = append(ids, uint64(id))
 		}
@@ -157,85 +172,16 @@ func (s *Shard) listFragmentIDs(isSelected func(*fragment) bool) (ids []uint64) 
 	return ids
 }
 
-func (s *Shard) isCoordinator(f *fragment) bool { return getCoordinator(f.id) == s.id }
-
 // trackFragment records a fragment that outlives the current input.
-func (s *Shard) trackFragment(f *fragment) {
+func (t *fragmentTable) trackFragment(f *fragment) {
 	if f.tracked {
 		return
 	}
 	f.tracked = true
-	s.fragments.Set(hashtable.ID(f.id), f)
-	if s.isCoordinator(f) && f.command.Type.IsAction() {
-		s.attempts.Set(getRequestKey(&f.command), f)
+	t.byID.Set(hashtable.ID(f.id), f)
+	if t.isCoordinator(f) && f.command.Type.IsAction() {
+		t.attempts.Set(getRequestKey(&f.command), f)
 	}
-}
-
-// selectLocalLegs sets the legs of the fragment's queue entry to those on this shard.
-func (s *Shard) selectLocalLegs(f *fragment) {
-	f.entry.Legs = f.entry.Legs[:0]
-	for _, leg := range f.command.Legs {
-		if s.slots.Contains(command.AccountSlot(leg.Account)) {
-			f.entry.Legs = append(f.entry.Legs, leg)
-		}
-	}
-}
-
-// proposePosition gives a new fragment a position after every fragment that the shard knows of.
-func (s *Shard) proposePosition(f *fragment, sequenced bool) {
-	f.startMs = s.elapsedMs
-	f.entry.Position = ordering.Position{Timestamp: s.clock.IssueTimestamp(), TransactionID: f.id}
-	f.entry.Sequenced = sequenced
-}
-
-// queueFragment evaluates a new fragment if it can, and otherwise leaves it to wait for its turn.
-func (s *Shard) queueFragment(f *fragment) {
-	if !s.mayOvertake(f) {
-		if s.queues.Submit(&f.entry) {
-			s.trackFragment(f)
-		}
-	} else if !s.evaluateFragment(f) {
-		s.queues.Insert(&f.entry)
-		s.trackFragment(f)
-	}
-}
-
-// reserve makes a fragment that votes yes hold what its plan needs.
-func (s *Shard) reserve(f *fragment) {
-	s.trackFragment(f)
-	s.economy.Reserve(&f.command, f.plan)
-	f.reserved, f.voteClock = true, s.clock.Value()
-	s.reserved.pushBack(f)
-	if len(f.participants) != 1 {
-		// The vote of a sole participant usually comes next, and frees the plan again.
-		s.prefetchFreePlans()
-	}
-	s.readBudget.heldBytes += f.plan.GetViewBytes()
-	s.moveBudget.heldBytes += f.plan.GetMovedBytes()
-}
-
-// release takes a fragment out of the queues and gives up its reservations. The fragment stays
-// marked as reserved until discardFragment, which comes after its effects are applied.
-func (s *Shard) release(f *fragment) {
-	s.queues.Remove(&f.entry)
-	if f.reserved {
-		s.economy.Release(&f.command, f.plan)
-		s.reserved.remove(f)
-		s.readBudget.heldBytes -= f.plan.GetViewBytes()
-		s.moveBudget.heldBytes -= f.plan.GetMovedBytes()
-	}
-}
-
-// discardFragment ends a released fragment and wakes what waited for its reservations.
-func (s *Shard) discardFragment(f *fragment) {
-	if f.reserved {
-		f.reserved = false
-		for _, leg := range f.entry.Legs {
-			s.queues.Wake(leg.Account)
-			s.observer.RetryReads(leg.Account)
-		}
-	}
-	s.freeFragment(f)
 }
 
 // fragmentList links the reserved fragments in the order of their votes.
@@ -263,4 +209,20 @@ func (l *fragmentList) remove(f *fragment) {
 		f.next.previous = f.previous
 	}
 	f.previous, f.next = nil, nil
+}
+
+// prefetchFragments loads what AppendState reads of the pending fragments.
+func (t *fragmentTable) prefetchFragments() {
+	for _, f := range t.byID.All() {
+		cpucache.Prefetch(f)
+	}
+	for _, f := range t.byID.All() {
+		cpucache.PrefetchSlice(f.encoded)
+		if cpucache.PrefetchSlice(f.participants); f.reserved {
+			cpucache.Prefetch(f.plan)
+		}
+	}
+	for f := t.reserved.first; f != nil; f = f.next {
+		f.plan.Prefetch()
+	}
 }

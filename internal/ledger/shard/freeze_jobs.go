@@ -174,18 +174,18 @@ func (j *freezeJobs) abandonRounds() {
 }
 
 // continueFreezeJobs starts the queued rounds that fit into the entry.
-func (s *Shard) continueFreezeJobs() {
-	for cost := 0; cost < maxFreezeCost && len(s.freezeJobs.queue) > 0; {
-		key := s.freezeJobs.queue[0]
-		s.freezeJobs.queue = s.freezeJobs.queue[1:]
-		cost += accountCost + s.startFreezeRound(key, s.freezeJobs.byKey[key])
+func (m *freezeManager) continueFreezeJobs() {
+	for cost := 0; cost < maxFreezeCost && len(m.jobs.queue) > 0; {
+		key := m.jobs.queue[0]
+		m.jobs.queue = m.jobs.queue[1:]
+		cost += accountCost + m.startFreezeRound(key, m.jobs.byKey[key])
 	}
 }
 
 // startFreezeRound sends the items after the job's cursor to their shards, and returns their cost.
-func (s *Shard) startFreezeRound(key freezeJobKey, job *freezeJob) (cost int) {
+func (m *freezeManager) startFreezeRound(key freezeJobKey, job *freezeJob) (cost int) {
 	itemsByShard, isLast := map[command.ShardID][]freezeItem{}, true
-	s.visitFreezeItems(key, job.cursor, func(item freezeItem) bool {
+	m.visitFreezeItems(key, job.cursor, func(item freezeItem) bool {
 		if isLast = cost < maxFreezeCost; !isLast {
 			return false
 		}
@@ -197,83 +197,83 @@ func (s *Shard) startFreezeRound(key freezeJobKey, job *freezeJob) (cost int) {
 		default:
 			cost += bookCost
 		}
-		shard := s.slotMap.FindShard(item.getSlot())
+		shard := m.slotMap.FindShard(item.getSlot())
 		itemsByShard[shard], job.cursor = append(itemsByShard[shard], item), item
 		return true
 	})
 	if isLast {
 		job.cursor = freezeItem{}
 	}
-	job.isQueued, job.round = false, s.clock.IssueTimestamp()
+	job.isQueued, job.round = false, m.clock.IssueTimestamp()
 	for _, shard := range slices.Sorted(maps.Keys(itemsByShard)) {
 		switch items := itemsByShard[shard]; {
-		case shard == s.id:
-			job.isIncomplete = !s.executeFreezeRequest(key.kind, items) || job.isIncomplete
-		case s.checkSilence(shard) != nil:
+		case shard == m.id:
+			job.isIncomplete = !m.executeFreezeRequest(key.kind, items) || job.isIncomplete
+		case m.checkSilence(shard) != nil:
 			job.isIncomplete = true
 		default:
-			message := key.append(s.beginMessage(messageFreezeRequest, uint64(job.round), job.round))
+			message := key.append(m.beginMessage(messageFreezeRequest, uint64(job.round), job.round))
 			for _, item := range items {
 				message = item.append(message)
 			}
-			s.sendMessage(shard, message)
+			m.sendMessage(shard, message)
 			job.unconfirmed = append(job.unconfirmed, shard)
 		}
 	}
-	s.finishFreezeRound(key, job)
+	m.finishFreezeRound(key, job)
 	return cost
 }
 
 // finishFreezeRound ends or continues the job if its round has all its answers. An incomplete pass continues only at
 // ticks, so that it costs little while a shard is silent.
-func (s *Shard) finishFreezeRound(key freezeJobKey, job *freezeJob) {
+func (m *freezeManager) finishFreezeRound(key freezeJobKey, job *freezeJob) {
 	switch {
 	case len(job.unconfirmed) > 0 || job.isIncomplete:
 	case job.cursor != freezeItem{}:
-		s.freezeJobs.enqueueJob(key)
+		m.jobs.enqueueJob(key)
 	default:
-		delete(s.freezeJobs.byKey, key)
-		s.completeFreezeJob(key, job)
+		delete(m.jobs.byKey, key)
+		m.completeFreezeJob(key, job)
 	}
 }
 
-func (s *Shard) handleFreezeRequest(source command.ShardID, round uint64, reader *codec.Reader) {
+func (m *freezeManager) handleFreezeRequest(source command.ShardID, round uint64, reader *codec.Reader) {
 	key := readFreezeJobKey(reader)
 	var items []freezeItem
 	for reader.Len() > 0 && reader.Err() == nil {
 		items = append(items, readFreezeItem(reader))
 	}
 	if reader.Err() == nil {
-		isConfirmed := s.executeFreezeRequest(key.kind, items)
-		s.sendMessage(source, codec.AppendBool(key.append(s.beginMessage(messageFreezeReply, round, s.clock.Value())), isConfirmed))
+		isConfirmed := m.executeFreezeRequest(key.kind, items)
+		m.sendMessage(source, codec.AppendBool(key.append(m.beginMessage(messageFreezeReply, round, m.clock.Value())), isConfirmed))
 	}
 }
 
-func (s *Shard) handleFreezeReply(source command.ShardID, round uint64, reader *codec.Reader) {
+func (m *freezeManager) handleFreezeReply(source command.ShardID, round uint64, reader *codec.Reader) {
 	key, isConfirmed := readFreezeJobKey(reader), reader.Bool()
-	job := s.freezeJobs.byKey[key]
+	job := m.jobs.byKey[key]
 	if job == nil || uint64(job.round) != round || !slices.Contains(job.unconfirmed, source) {
 		return
 	}
 	job.unconfirmed = slices.DeleteFunc(job.unconfirmed, func(shard command.ShardID) bool { return shard == source })
 	job.isIncomplete = job.isIncomplete || !isConfirmed
-	s.finishFreezeRound(key, job)
+	m.finishFreezeRound(key, job)
 }
 
 // checkFreezeJobs runs at each tick. It stops waiting for silent shards, and continues the incomplete passes.
-func (s *Shard) checkFreezeJobs() {
-	s.startBookChecks()
-	for _, key := range s.freezeJobs.listKeys() {
-		job := s.freezeJobs.byKey[key]
+func (m *freezeManager) checkFreezeJobs() {
+	m.startBookChecks()
+	for _, key := range m.jobs.listKeys() {
+		job := m.jobs.byKey[key]
 		job.unconfirmed = slices.DeleteFunc(job.unconfirmed, func(shard command.ShardID) bool {
-			s.PingShard(shard)
-			isSilent := s.checkSilence(shard) != nil
+			m.PingShard(shard)
+			isSilent := m.checkSilence(shard) != nil
 			job.isIncomplete = job.isIncomplete || isSilent
 			return isSilent
 		})
-		if s.refuseOverdueResponses(key, job); len(job.unconfirmed) == 0 && !job.isQueued {
+		if m.refuseOverdueResponses(key, job); len(job.unconfirmed) == 0 && !job.isQueued {
 			job.isIncomplete = job.isIncomplete && job.cursor != freezeItem{}
-			s.freezeJobs.enqueueJob(key)
+			m.jobs.enqueueJob(key)
 		}
 	}
 }

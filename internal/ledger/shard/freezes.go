@@ -22,7 +22,7 @@ type heldResponse struct {
 	waiter        Waiter
 	timestamp     int64
 	transactionID uint64
-	// deadlineMs is the value of Shard.elapsedMs at which waiter gets a retryable error instead.
+	// deadlineMs is the value of sharedState.elapsedMs at which waiter gets a retryable error instead.
 	deadlineMs uint64
 }
 
@@ -41,107 +41,114 @@ func IsFreezeRecord(record *meridianv1.TransactionRecord) bool {
 	})
 }
 
+// freezeManager runs the jobs that keep frozen accounts out of the books.
+type freezeManager struct {
+	*sharedState
+
+	jobs freezeJobs
+}
+
 // blocksUnfreeze reports whether the TypeFreezeAccount command c is an unfreeze that must not commit yet.
-func (s *Shard) blocksUnfreeze(c *command.Command) bool {
-	return !c.Flag && s.freezeJobs.byKey[getCancellationKey(c.Actor)] != nil
+func (m *freezeManager) blocksUnfreeze(c *command.Command) bool {
+	return !c.Flag && m.jobs.byKey[getCancellationKey(c.Actor)] != nil
 }
 
 // cancelFrozenOrders follows the commit of a freeze or of an operator's action. For a freeze, it takes over the callers of f.
-func (s *Shard) cancelFrozenOrders(f *fragment, timestamp int64) {
+func (m *freezeManager) cancelFrozenOrders(f *fragment, timestamp int64) {
 	switch c := &f.command; {
-	case s.entryVersion < command.EntryVersion3:
+	case m.entryVersion < command.EntryVersion3:
 	case c.Type == command.TypeFreezeAccount && c.Flag:
-		job := s.freezeJobs.startJob(getCancellationKey(c.Actor))
+		job := m.jobs.startJob(getCancellationKey(c.Actor))
 		for _, waiter := range append(f.joiners, f.waiter) {
-			s.holdResponse(job, waiter, timestamp, f.id)
+			m.holdResponse(job, waiter, timestamp, f.id)
 		}
 		f.waiter, f.joiners = 0, nil
-	case c.Type == command.TypePlaceOrder && s.economy.IsFrozen(c.Actor):
+	case c.Type == command.TypePlaceOrder && m.economy.IsFrozen(c.Actor):
 		// The order was handed off under command.EntryVersion2, and a running pass may have missed it.
-		s.freezeJobs.startJob(getCancellationKey(c.Actor)).isIncomplete = true
+		m.jobs.startJob(getCancellationKey(c.Actor)).isIncomplete = true
 	}
 }
 
 // holdStoredResponse reports whether record is of a freeze that is not confirmed, and then answers waiter later.
-func (s *Shard) holdStoredResponse(waiter Waiter, record *meridianv1.TransactionRecord) bool {
-	job := s.freezeJobs.byKey[getCancellationKey(record.Actor)]
+func (m *freezeManager) holdStoredResponse(waiter Waiter, record *meridianv1.TransactionRecord) bool {
+	job := m.jobs.byKey[getCancellationKey(record.Actor)]
 	if job == nil || !IsFreezeRecord(record) {
 		return false
 	}
-	s.holdResponse(job, waiter, record.Timestamp, record.TransactionId)
+	m.holdResponse(job, waiter, record.Timestamp, record.TransactionId)
 	return true
 }
 
-func (s *Shard) holdResponse(job *freezeJob, waiter Waiter, timestamp int64, transactionID uint64) {
+func (m *freezeManager) holdResponse(job *freezeJob, waiter Waiter, timestamp int64, transactionID uint64) {
 	if waiter != 0 {
-		job.responses = append(job.responses, heldResponse{waiter, timestamp, transactionID, s.elapsedMs + confirmationTimeoutMs})
+		job.responses = append(job.responses, heldResponse{waiter, timestamp, transactionID, m.elapsedMs + confirmationTimeoutMs})
 	}
 }
 
-func (s *Shard) refuseOverdueResponses(key freezeJobKey, job *freezeJob) {
-	for ; len(job.responses) > 0 && job.responses[0].deadlineMs <= s.elapsedMs; job.responses = job.responses[1:] {
-		s.respondWithError(job.responses[0].waiter, 0, newUnconfirmedFreezeError(key.subject))
+func (m *freezeManager) refuseOverdueResponses(key freezeJobKey, job *freezeJob) {
+	for ; len(job.responses) > 0 && job.responses[0].deadlineMs <= m.elapsedMs; job.responses = job.responses[1:] {
+		m.respondWithError(job.responses[0].waiter, 0, newUnconfirmedFreezeError(key.subject))
 	}
 }
 
 // requireCheckedBook returns an error, and starts the check, if the local book of commodity must not match yet.
-func (s *Shard) requireCheckedBook(commodity uint32) *meridianv1.Error {
-	if !s.market.IsUnchecked(commodity) {
+func (m *freezeManager) requireCheckedBook(commodity uint32) *meridianv1.Error {
+	if !m.market.IsUnchecked(commodity) {
 		return nil
 	}
-	s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
 	return newUnavailableError("the book of commodity %d is checking its orders for frozen accounts, once after an upgrade", commodity)
 }
 
-func (s *Shard) startBookChecks() {
-	if s.entryVersion < command.EntryVersion3 {
+func (m *freezeManager) startBookChecks() {
+	if m.entryVersion < command.EntryVersion3 {
 		return
 	}
-	for _, commodity := range s.market.ListUncheckedBooks(maxBookCheckCount) {
-		s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	for _, commodity := range m.market.ListUncheckedBooks(maxBookCheckCount) {
+		m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
 	}
 }
 
 // visitFreezeItems calls visit for the items of a job that follow cursor, in order, until it returns false.
-func (s *Shard) visitFreezeItems(key freezeJobKey, cursor freezeItem, visit func(freezeItem) bool) {
+func (m *freezeManager) visitFreezeItems(key freezeJobKey, cursor freezeItem, visit func(freezeItem) bool) {
 	switch commodity := uint32(key.subject); {
 	case key.kind == jobCancelOrders:
-		s.economy.VisitOrders(key.subject, cursor.commodity, cursor.id, func(commodity uint32, orderID uint64) bool {
+		m.economy.VisitOrders(key.subject, cursor.commodity, cursor.id, func(commodity uint32, orderID uint64) bool {
 			return visit(freezeItem{commodity, orderID})
 		})
-	case s.market.IsUnchecked(commodity):
-		s.market.VisitUncheckedAccounts(commodity, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
+	case m.market.IsUnchecked(commodity):
+		m.market.VisitUncheckedAccounts(commodity, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
 	}
 }
 
 // executeFreezeRequest does this shard's part of a round, and reports whether it confirms every item.
-func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (isConfirmed bool) {
+func (m *freezeManager) executeFreezeRequest(kind freezeJobType, items []freezeItem) (isConfirmed bool) {
 	isConfirmed = true
-	s.scratch.effects.Reset()
+	m.scratch.effects.Reset()
 	for _, item := range items {
 		switch {
-		case !s.slots.Contains(item.getSlot()):
+		case !m.slots.Contains(item.getSlot()):
 			isConfirmed = false
 		case kind == jobCancelOrders:
-			s.market.CloseOrder(item.commodity, item.id, &s.scratch.effects)
-		case s.economy.IsFrozen(item.id):
-			s.freezeJobs.startJob(getCancellationKey(item.id))
+			m.market.CloseOrder(item.commodity, item.id, &m.scratch.effects)
+		case m.economy.IsFrozen(item.id):
+			m.jobs.startJob(getCancellationKey(item.id))
 			isConfirmed = false
 		}
 	}
-	if len(s.scratch.effects.Effects()) > 0 {
-		s.recordOwnTransaction(kindFreezeCancellation)
+	if len(m.scratch.effects.Effects()) > 0 {
+		m.recordOwnTransaction(kindFreezeCancellation)
 	}
 	return isConfirmed
 }
 
-func (s *Shard) completeFreezeJob(key freezeJobKey, job *freezeJob) {
+func (m *freezeManager) completeFreezeJob(key freezeJobKey, job *freezeJob) {
 	if key.kind == jobCheckBook {
-		s.market.MarkChecked(uint32(key.subject))
+		m.market.MarkChecked(uint32(key.subject))
 	}
 	for _, held := range job.responses {
-		response := s.beginResponse(held.timestamp)
-		response.Action = s.beginActionResult(held.transactionID)
-		s.respond(held.waiter, response)
+		response := m.beginResponse(held.timestamp)
+		response.Action = m.beginActionResult(held.transactionID)
+		m.respond(held.waiter, response)
 	}
 }

@@ -23,36 +23,36 @@ import (
 const defaultMaxHandoffWaitMs = 150
 
 // canHandOff reports whether the sole participant of a new transaction should decide it.
-func (s *Shard) canHandOff(f *fragment) bool {
-	return len(f.participants) == 1 && mayEndOnAccounts(&f.command) && (f.command.Type != command.TypeRead || s.hasContentionRules()) &&
-		s.channels.GetWaitedMs(f.participants[0].shard) < s.maxHandoffWaitMs
+func (t *transactionProtocol) canHandOff(f *fragment) bool {
+	return len(f.participants) == 1 && mayEndOnAccounts(&f.command) && (f.command.Type != command.TypeRead || t.hasContentionRules()) &&
+		t.channels.GetWaitedMs(f.participants[0].shard) < t.maxHandoffWaitMs
 }
 
 // handOff gives the decision to f.decidingShard. The coordinator can no longer cancel an action: that shard may have committed.
-func (s *Shard) handOff(f *fragment) {
+func (t *transactionProtocol) handOff(f *fragment) {
 	c, header := &f.command, f.plan.CreditLimit()
 	if !c.UsesBook() {
 		header = int64(len(c.Legs) - len(f.entry.Legs))
 	}
 	var message []byte
 	if c.Type.IsAction() || !c.UsesBook() {
-		s.economy.AssignDeliveredItemID(c, f.plan)
-		s.scratch.payload = f.plan.AppendVote(s.scratch.payload[:0])
-		message = codec.AppendBytes(s.beginMessage(messageActionHandoff, f.id, s.clock.Value()), s.scratch.payload)
+		t.economy.AssignDeliveredItemID(c, f.plan)
+		t.scratch.payload = f.plan.AppendVote(t.scratch.payload[:0])
+		message = codec.AppendBytes(t.beginMessage(messageActionHandoff, f.id, t.clock.Value()), t.scratch.payload)
 	} else {
-		message = s.beginMessage(messageHandoff, f.id, s.clock.Value())
+		message = t.beginMessage(messageHandoff, f.id, t.clock.Value())
 	}
-	s.sendHandoff(f, append(codec.AppendInt(message, header), f.encoded...))
+	t.sendHandoff(f, append(codec.AppendInt(message, header), f.encoded...))
 }
 
-func (s *Shard) sendHandoff(f *fragment, message []byte) {
+func (t *transactionProtocol) sendHandoff(f *fragment, message []byte) {
 	if f.handedOff = true; !f.reserved {
-		s.reserve(f)
+		t.reserve(f)
 	}
-	if f.waiter != 0 && !s.isCancellableRead(f) {
-		s.observer.ExpectOutcome(f.waiter, f.id, f.decidingShard)
+	if f.waiter != 0 && !t.isCancellableRead(f) {
+		t.observer.ExpectOutcome(f.waiter, f.id, f.decidingShard)
 	}
-	s.sendMessage(f.decidingShard, message)
+	t.sendMessage(f.decidingShard, message)
 }
 
 // handoffHeader is what precedes the command in a messageHandoff or a messageActionHandoff.
@@ -72,74 +72,69 @@ func readHandoffHeader(kind messageType, reader *codec.Reader) (header handoffHe
 }
 
 // handleHandoff decides another shard's transaction on a local book or local accounts.
-func (s *Shard) handleHandoff(kind messageType, transactionID uint64, reader *codec.Reader) {
+func (t *transactionProtocol) handleHandoff(kind messageType, transactionID uint64, reader *codec.Reader) {
 	header := readHandoffHeader(kind, reader)
-	f, err := s.decodeFragment(reader.Rest())
+	f, err := t.lookahead.decodeFragment(reader.Rest())
 	if err != nil {
-		s.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
+		t.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
 		return
 	}
-	s.scratch.effects.Reset()
+	t.scratch.effects.Reset()
 	if f.id = transactionID; f.command.UsesBook() {
-		s.decideOnBook(f, header)
+		t.decideOnBook(f, header)
 	} else {
-		s.decideOnAccounts(f, header)
+		t.decideOnAccounts(f, header)
 	}
-	s.freeFragment(f)
+	t.fragments.freeFragment(f)
 }
 
-func (s *Shard) decideOnAccounts(f *fragment, header handoffHeader) {
-	s.selectLocalLegs(f)
-	s.attachPlan(f)
+func (t *transactionProtocol) decideOnAccounts(f *fragment, header handoffHeader) {
+	t.selectLocalLegs(f)
+	t.fragments.attachPlan(f)
 	verdict := economy.VerdictWait
 	var refusal *meridianv1.Error
 	// Fewer accounts are local after a split.
 	if int64(len(f.entry.Legs)) == header.number {
-		verdict, refusal = s.checkGuards(f)
+		verdict, refusal = t.checkGuards(f)
 	}
-	s.finishHandoff(f, header, verdict, refusal)
+	t.finishHandoff(f, header, verdict, refusal)
 }
 
 // finishHandoff acts on the evaluation of a fragment that this shard decides for its coordinator.
-func (s *Shard) finishHandoff(f *fragment, header handoffHeader, verdict economy.Verdict, refusal *meridianv1.Error) {
-	s.scratch.votes = append(s.scratch.votes[:0], header.vote)
-	c, result := &f.command, s.beginActionResult(f.id)
+func (t *transactionProtocol) finishHandoff(f *fragment, header handoffHeader, verdict economy.Verdict, refusal *meridianv1.Error) {
+	t.scratch.votes = append(t.scratch.votes[:0], header.vote)
+	c, result := &f.command, t.beginActionResult(f.id)
 	if verdict == economy.VerdictYes && c.Type == command.TypeRead {
-		s.sendReadOutcome(f)
+		t.reads.sendReadOutcome(f)
 		return
 	} else if verdict == economy.VerdictYes {
-		refusal = s.economy.Decide(c, f.plan, s.scratch.votes, result)
+		refusal = t.economy.Decide(c, f.plan, t.scratch.votes, result)
 	}
 	switch {
 	case refusal != nil:
-		s.sendRefusal(f.id, refusal)
+		t.sendRefusal(f.id, refusal)
 	case verdict != economy.VerdictYes:
-		s.sendMessage(getCoordinator(f.id), s.beginMessage(messageDecline, f.id, s.clock.Value()))
+		t.sendMessage(getCoordinator(f.id), t.beginMessage(messageDecline, f.id, t.clock.Value()))
 	default:
-		timestamp := s.clock.IssueTimestamp()
-		if refusal := s.checkTimeWindow(c, timestamp); refusal != nil {
-			s.sendRefusal(f.id, refusal)
+		timestamp := t.clock.IssueTimestamp()
+		if refusal := t.checkTimeWindow(c, timestamp); refusal != nil {
+			t.sendRefusal(f.id, refusal)
 			return
 		}
-		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginOutcome(f, header, timestamp, result)))
-		s.economy.Commit(c, f.plan, s.scratch.votes, nil, &s.scratch.effects)
-		s.recordEffects(c, f.id, timestamp)
+		t.sendMessage(getCoordinator(f.id), f.plan.AppendVote(t.beginOutcome(f, header, timestamp, result)))
+		t.economy.Commit(c, f.plan, t.scratch.votes, nil, &t.scratch.effects)
+		t.recordEffects(c, f.id, timestamp)
 	}
 }
 
 // beginOutcome returns the start of the message that reports the commit of f, which came with header.
-func (s *Shard) beginOutcome(f *fragment, header handoffHeader, timestamp int64, result *meridianv1.ActionResult) []byte {
+func (t *transactionProtocol) beginOutcome(f *fragment, header handoffHeader, timestamp int64, result *meridianv1.ActionResult) []byte {
 	if len(header.vote) == 0 {
-		return s.beginMessage(messageOutcome, f.id, timestamp)
+		return t.beginMessage(messageOutcome, f.id, timestamp)
 	}
-	response := s.beginResponse(timestamp)
+	response := t.beginResponse(timestamp)
 	response.Action = result
-	return s.beginResponseMessage(f.id, response)
-}
-
-func (s *Shard) beginResponseMessage(transactionID uint64, response *meridianv1.Response) []byte {
-	s.scratch.payload = codec.AppendProto(s.scratch.payload[:0], response)
-	return codec.AppendBytes(s.beginMessage(messageActionOutcome, transactionID, response.Timestamp), s.scratch.payload)
+	return t.beginResponseMessage(f.id, response)
 }
 
 // VisitResponses calls visit with the encoded meridianv1.Response of each handed-off action whose commit packet
@@ -168,39 +163,67 @@ func HasHandoff(packet []byte) (hasHandoff bool) {
 }
 
 // handleOutcome finishes a transaction that f.decidingShard has committed.
-func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
-	votes := s.collectVotes(f)
+func (t *transactionProtocol) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
+	votes := t.collectVotes(f)
 	switch c := &f.command; {
 	case c.Type == command.TypeRead && c.UsesBook():
-		s.scratch.bookView.Reset()
-		if s.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
+		t.scratch.bookView.Reset()
+		if t.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
 			reader.Fail()
 		}
 	case !c.UsesBook():
 		votes = append(votes, reader.Rest())
-		s.scratch.votes = votes
+		t.scratch.votes = votes
 	case !c.ConfiguresBook():
-		s.scratch.outcome.Read(reader)
+		t.scratch.outcome.Read(reader)
 	}
 	if reader.Err() == nil {
-		s.scratch.effects.Reset()
-		s.commitTransaction(f, timestamp, votes)
+		t.scratch.effects.Reset()
+		t.commitTransaction(f, timestamp, votes)
 	}
 }
 
 // handleDecline replaces the attempt declined with one that is ordered on both shards.
-func (s *Shard) handleDecline(declined *fragment) {
-	f := s.allocateFragment()
-	s.release(declined)
+func (t *transactionProtocol) handleDecline(declined *fragment) {
+	f := t.fragments.allocateFragment()
+	t.release(declined)
 	_ = f.decode(declined.encoded) // These bytes have been decoded before.
 	f.waiter, f.joiners = declined.waiter, declined.joiners
-	if s.hasContentionRules() {
+	if t.hasContentionRules() {
 		f.decidingShard = declined.decidingShard
 	}
-	s.discardFragment(declined)
+	t.discardFragment(declined)
 	// After a split, the other accounts may be on other shards.
-	if s.routeTransaction(f); len(f.participants) != 1 || f.participants[0].shard != f.decidingShard {
+	if t.routeTransaction(f); len(f.participants) != 1 || f.participants[0].shard != f.decidingShard {
 		f.decidingShard = 0
 	}
-	s.startAttempt(f)
+	t.startAttempt(f)
+}
+
+// decideOnBook decides another shard's transaction. A book is never queued or reserved, so it never declines.
+func (t *transactionProtocol) decideOnBook(f *fragment, header handoffHeader) {
+	c := &f.command
+	if refusal := t.books.checkHandoff(c, f.id); refusal != nil {
+		t.sendRefusal(f.id, refusal)
+		return
+	}
+	timestamp, refusal := t.books.decideLocally(f, header.number)
+	if refusal != nil {
+		t.sendRefusal(f.id, refusal)
+		return
+	}
+	t.recordEffects(c, f.id, timestamp)
+	result := t.beginActionResult(f.id)
+	if len(header.vote) > 0 && !c.ConfiguresBook() {
+		if result.Order = t.books.describeOutcome(c, &t.scratch.outcome); result.Order.QuantityDelivered > 0 {
+			result.CreatedItemIds = append(result.CreatedItemIds, t.economy.ReadDeliveredItemID(header.vote))
+		}
+	}
+	message := t.beginOutcome(f, header, timestamp, result)
+	if c.Type == command.TypeRead {
+		message = t.reads.appendBookView(message, f)
+	} else if !c.ConfiguresBook() {
+		message = t.scratch.outcome.Append(message)
+	}
+	t.sendMessage(getCoordinator(f.id), message)
 }

@@ -11,7 +11,7 @@ import (
 
 func TestRemoteCreditPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
 	c := newTestCluster(t)
-	c.shards[2].maxHandoffWaitMs = 0 // The debit is ordered, and the payment is handed off.
+	c.shards[2].transactions.maxHandoffWaitMs = 0 // The debit is ordered, and the payment is handed off.
 	payer, treasury, payee := c.newAccount(1, 10), c.newAccount(2, 0), c.newAccount(3, 0)
 	debit := c.submit(c.newTransaction(treasury, burnMoney(treasury, 4), mintMoney(payee, 4)))
 	payment := c.submit(c.newTransaction(payer, pay(payer, treasury, 10)))

@@ -66,7 +66,7 @@ func newOrderedTestCluster(t *testing.T) *testCluster {
 	c := newTestCluster(t)
 	c.isOrdered = true
 	for _, s := range c.shards {
-		s.maxHandoffWaitMs = 0
+		s.transactions.maxHandoffWaitMs = 0
 	}
 	return c
 }
@@ -83,7 +83,7 @@ func (s *testShard) open(id command.ShardID) {
 		s.cluster.t.Fatal(err)
 	}
 	if s.cluster.isOrdered {
-		s.maxHandoffWaitMs = 0
+		s.transactions.maxHandoffWaitMs = 0
 	}
 	s.transmitter = channel.NewTransmitter(s.Channels(), s)
 }

@@ -20,7 +20,7 @@ func TestReplicasKeepNoCopyOfALargeMove(t *testing.T) {
 			if payloadBytes, effectCount := cap(s.scratch.payload), s.scratch.effects.GetCapacity(); payloadBytes > maxScratchBytes || effectCount > maxScratchEffectCount {
 				t.Errorf("shard %d keeps a payload of %d bytes and %d effects, expected at most %d and %d", id, payloadBytes, effectCount, maxScratchBytes, maxScratchEffectCount)
 			}
-			for plan := s.freePlans.Pop(); plan != nil; plan = s.freePlans.Pop() {
+			for plan := s.fragments.freePlans.Pop(); plan != nil; plan = s.fragments.freePlans.Pop() {
 				if movedBytes := plan.GetMovedBytes(); movedBytes > maxScratchBytes {
 					t.Errorf("shard %d keeps a free plan of %d bytes, expected at most %d", id, movedBytes, maxScratchBytes)
 				}

@@ -77,7 +77,7 @@ func (l *Lookahead) advanceTo(data []byte) {
 
 func (l *Lookahead) discardDecoded() {
 	if l.decoded != nil {
-		l.shard.freeFragment(l.decoded)
+		l.shard.fragments.freeFragment(l.decoded)
 		l.decoded = nil
 	}
 }
@@ -90,12 +90,12 @@ func (l *Lookahead) reset() {
 }
 
 // decodeFragment returns a new fragment with the command of the input that is being applied.
-func (s *Shard) decodeFragment(encoded []byte) (*fragment, error) {
-	if f := s.lookahead.decoded; f != nil {
-		s.lookahead.decoded = nil
+func (l *Lookahead) decodeFragment(encoded []byte) (*fragment, error) {
+	if f := l.decoded; f != nil {
+		l.decoded = nil
 		return f, nil
 	}
-	f := s.allocateFragment()
+	f := l.shard.fragments.allocateFragment()
 	return f, f.decode(encoded)
 }
 
@@ -121,11 +121,11 @@ func (l *Lookahead) prefetchWindow() {
 	for index := range window {
 		next := &window[index]
 		if next.kind == 0 || messageRoles[next.kind] == startsFragment {
-			next.fragment = s.allocateFragment()
+			next.fragment = s.fragments.allocateFragment()
 			cpucache.Prefetch(next.fragment)
 		}
 		if next.kind != 0 {
-			s.fragments.Prefetch(next.subject)
+			s.fragments.byID.Prefetch(next.subject)
 		}
 	}
 	l.resumed, l.commands = l.resumed[:0], l.commands[:0]
@@ -137,7 +137,7 @@ func (l *Lookahead) prefetchWindow() {
 		case index > 0 && window[index-1].subject == next.subject:
 			// A vote usually follows the proposal of the same transaction.
 		default:
-			if f = s.fragments.Get(next.subject); f != nil {
+			if f = s.fragments.byID.Get(next.subject); f != nil {
 				cpucache.Prefetch(f)
 				l.resumed = append(l.resumed, f)
 			}
@@ -162,7 +162,7 @@ func (l *Lookahead) prefetchWindow() {
 	s.history.PrefetchTail(len(l.commands))
 	l.PrefetchCommands(l.commands)
 	for _, f := range l.resumed {
-		s.queues.PrefetchEntry(&f.entry)
+		s.fragments.queues.PrefetchEntry(&f.entry)
 	}
 }
 
@@ -183,14 +183,14 @@ func (l *Lookahead) decodeCommands(window []input) {
 			continue
 		}
 		if f.decode(next.getCommand()) != nil {
-			s.freeFragment(f)
+			s.fragments.freeFragment(f)
 			next.fragment = nil
 			continue
 		}
 		if c := &f.command; next.kind == 0 && (c.Type.IsAction() || c.Type == command.TypeRead) {
 			s.prefetchRequest(c)
 			if transactionCount++; len(c.Legs) > 1 || c.UsesBook() {
-				s.fragments.Prefetch(hashtable.ID(s.makeTransactionID(transactionCount)))
+				s.fragments.byID.Prefetch(hashtable.ID(s.makeTransactionID(transactionCount)))
 			}
 		}
 		l.addCommand(&f.command)
@@ -198,7 +198,7 @@ func (l *Lookahead) decodeCommands(window []input) {
 }
 
 func (s *Shard) prefetchRequest(c *command.Command) {
-	s.attempts.Prefetch(getRequestKey(c))
+	s.fragments.attempts.Prefetch(getRequestKey(c))
 	s.history.PrefetchRequest(c.Actor, c.RequestID)
 }
 
@@ -206,7 +206,7 @@ func (l *Lookahead) addCommand(c *command.Command) {
 	l.commands = append(l.commands, c)
 	for _, leg := range c.Legs {
 		if l.shard.slots.Contains(command.AccountSlot(leg.Account)) {
-			l.shard.queues.Prefetch(leg.Account)
+			l.shard.fragments.queues.Prefetch(leg.Account)
 		}
 	}
 }
@@ -215,20 +215,4 @@ func (l *Lookahead) addCommand(c *command.Command) {
 func (l *Lookahead) PrefetchCommands(commands []*command.Command) {
 	l.shard.market.Prefetch(commands)
 	l.shard.economy.Prefetch(commands)
-}
-
-// prefetchFragments loads what AppendState reads of the pending fragments.
-func (s *Shard) prefetchFragments() {
-	for _, f := range s.fragments.All() {
-		cpucache.Prefetch(f)
-	}
-	for _, f := range s.fragments.All() {
-		cpucache.PrefetchSlice(f.encoded)
-		if cpucache.PrefetchSlice(f.participants); f.reserved {
-			cpucache.Prefetch(f.plan)
-		}
-	}
-	for f := s.reserved.first; f != nil; f = f.next {
-		f.plan.Prefetch()
-	}
 }

@@ -59,8 +59,8 @@ func TestBooksOfVersion2AreCheckedWithoutARequest(t *testing.T) {
 	m.requireCode(inFlight, meridianv1.Code_CODE_OK)
 	m.requireCancelledCount(3)
 	for id, s := range m.shards {
-		if len(s.freezeJobs.byKey) > 0 {
-			t.Errorf("shard %d still has the jobs %v", id, s.freezeJobs.listKeys())
+		if len(s.freezes.jobs.byKey) > 0 {
+			t.Errorf("shard %d still has the jobs %v", id, s.freezes.jobs.listKeys())
 		}
 	}
 }

@@ -20,7 +20,7 @@ const maxPartHeaderBytes = 24
 type partialMessages map[command.ShardID][]byte
 
 // sendParts sends message as consecutive messages of the type messagePart.
-func (s *Shard) sendParts(destination command.ShardID, message []byte) {
+func (s *sharedState) sendParts(destination command.ShardID, message []byte) {
 	// The next message gets a new buffer, so that the shard does not keep a large one.
 	s.scratch.message = nil
 	s.channels.GrowOutbox(destination, len(message)+(len(message)/s.limits.MaxMessageBytes+1)*maxPartHeaderBytes)

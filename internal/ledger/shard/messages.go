@@ -112,12 +112,12 @@ var messageRoles = [256]messageRole{
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
-func (s *Shard) beginMessage(kind messageType, subject uint64, timestamp int64) []byte {
+func (s *sharedState) beginMessage(kind messageType, subject uint64, timestamp int64) []byte {
 	return codec.AppendFixed64(codec.AppendUint(append(s.scratch.message[:0], byte(kind)), subject), uint64(timestamp))
 }
 
 // sendMessage sends a message that beginMessage started.
-func (s *Shard) sendMessage(destination command.ShardID, message []byte) {
+func (s *sharedState) sendMessage(destination command.ShardID, message []byte) {
 	if len(message) > s.limits.MaxMessageBytes && s.entryVersion >= command.EntryVersion3 {
 		s.sendParts(destination, message)
 		return
@@ -127,9 +127,14 @@ func (s *Shard) sendMessage(destination command.ShardID, message []byte) {
 }
 
 // sendRefusal tells the coordinator of transactionID that it cannot commit, as of this shard's clock.
-func (s *Shard) sendRefusal(transactionID uint64, refusal *meridianv1.Error) {
+func (s *sharedState) sendRefusal(transactionID uint64, refusal *meridianv1.Error) {
 	message := s.beginMessage(messageRefusal, transactionID, s.clock.Value())
 	s.sendMessage(getCoordinator(transactionID), codec.AppendProto(message, refusal))
+}
+
+func (s *sharedState) beginResponseMessage(transactionID uint64, response *meridianv1.Response) []byte {
+	s.scratch.payload = codec.AppendProto(s.scratch.payload[:0], response)
+	return codec.AppendBytes(s.beginMessage(messageActionOutcome, transactionID, response.Timestamp), s.scratch.payload)
 }
 
 func readMessageHeader(reader *codec.Reader) (kind messageType, subject uint64, timestamp int64) {
@@ -150,44 +155,44 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 	s.clock.Observe(timestamp)
 	switch kind {
 	case messagePrepare, messagePrepareDecision:
-		s.handlePrepare(kind, subject, &reader)
+		s.transactions.handlePrepare(kind, subject, &reader)
 	case messageHandoff, messageActionHandoff:
-		s.handleHandoff(kind, subject, &reader)
+		s.transactions.handleHandoff(kind, subject, &reader)
 	case messageFence:
-		s.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
+		s.fences.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFenceConfirmed:
-		s.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
+		s.sessions.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFreezeRequest:
-		s.handleFreezeRequest(source, subject, &reader)
+		s.freezes.handleFreezeRequest(source, subject, &reader)
 	case messageFreezeReply:
-		s.handleFreezeReply(source, subject, &reader)
+		s.freezes.handleFreezeReply(source, subject, &reader)
 	case messageFeeBookRequest:
-		s.handleFeeBookRequest(source, &reader)
+		s.feeBooks.handleFeeBookRequest(source, &reader)
 	case messageFeeBookReply:
-		s.handleFeeBookReply(&reader)
+		s.feeBooks.handleFeeBookReply(&reader)
 	case messageSlotMapVersion:
 		if subject > s.slotMap.Version {
 			s.sendMessage(source, s.beginMessage(messageSlotMapRequest, 0, 0))
 		}
 	case messageSlotMapRequest:
-		s.sendMessage(source, s.buildSlotMapMessage(s.slotMap))
+		s.sendMessage(source, s.splits.buildSlotMapMessage(s.slotMap))
 	case messageSlotMap:
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
-			s.adoptSlotMap(slotMap)
+			s.splits.adoptSlotMap(slotMap)
 		}
 	case messagePart:
 		s.handlePart(source, int(subject), reader.Rest())
 	case messageReadConfirmed:
-		s.handleReadConfirmed(subject)
+		s.reads.handleReadConfirmed(subject)
 	case messagePing:
 	default:
 		if messageRoles[kind] != continuesFragment {
 			s.fail(fmt.Errorf("unknown message type %d from shard %d", kind, source))
-		} else if f := s.findFragment(subject); f != nil {
+		} else if f := s.fragments.findFragment(subject); f != nil {
 			// An attempt that has ended has no fragment, and its ID is never used again.
-			s.applyFragmentMessage(f, source, kind, timestamp, &reader)
+			s.transactions.applyFragmentMessage(f, source, kind, timestamp, &reader)
 		} else if kind == messageRefusal {
-			s.failUnconfirmedRead(subject)
+			s.reads.failUnconfirmedRead(subject)
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -195,35 +200,35 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 	}
 }
 
-func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind messageType, timestamp int64, reader *codec.Reader) {
+func (t *transactionProtocol) applyFragmentMessage(f *fragment, source command.ShardID, kind messageType, timestamp int64, reader *codec.Reader) {
 	switch kind {
 	case messageProposal:
-		s.handleProposal(f, timestamp)
+		t.handleProposal(f, timestamp)
 	case messageSequence:
-		s.queues.Sequence(&f.entry, timestamp)
+		t.fragments.queues.Sequence(&f.entry, timestamp)
 	case messageVoteYes:
-		s.handleVoteYes(f, source, reader.Rest())
+		t.handleVoteYes(f, source, reader.Rest())
 	case messageRefusal:
 		refusal := &meridianv1.Error{}
 		if refusal.UnmarshalVT(reader.Rest()) != nil {
 			reader.Fail()
 			return
 		}
-		s.abortTransaction(f, timestamp, refusal)
+		t.abortTransaction(f, timestamp, refusal)
 	case messageCommit:
-		s.handleCommit(f, timestamp, reader)
+		t.handleCommit(f, timestamp, reader)
 	case messageAbort:
-		s.release(f)
-		s.discardFragment(f)
+		t.release(f)
+		t.discardFragment(f)
 	case messagePayeesBlocked:
-		s.setPayablesAside(f, readAccounts(reader))
+		t.settlements.deferPayables(f, readAccounts(reader))
 	case messageDecline:
-		s.handleDecline(f)
+		t.handleDecline(f)
 	case messageActionOutcome:
 		reader.Bytes()
-		s.handleOutcome(f, timestamp, reader)
+		t.handleOutcome(f, timestamp, reader)
 	case messageOutcome:
-		s.handleOutcome(f, timestamp, reader)
+		t.handleOutcome(f, timestamp, reader)
 	default:
 		reader.Fail()
 	}

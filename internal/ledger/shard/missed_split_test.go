@@ -40,7 +40,7 @@ func TestAnnouncementAtAnUpgradeHasAConstantSize(t *testing.T) {
 	measureOutboxBytes := func(shardCount int) int {
 		c := newTestCluster(t)
 		upgraded := c.shards[1]
-		upgraded.slotMap, upgraded.isAnnounced = command.NewSlotMap(shardCount), false
+		upgraded.slotMap, upgraded.splits.isAnnounced = command.NewSlotMap(shardCount), false
 		upgraded.slotMap.Version = 2
 		c.tick(1, 1)
 		return upgraded.channels.GetOutboxBytes(2)

@@ -19,48 +19,54 @@ const (
 //
 // Two transactions can exhaust each other's budget. That is no livelock, because the gateway submits a refused command
 // again with a reservation of package movequeue, to which the budget does not apply (journal/reservation-tree.md).
-type moveBudget struct{ entryBytes, heldBytes int }
+type moveBudget struct {
+	*sharedState
+	fragments *fragmentTable
+	peers     *peerMonitor
+
+	entryBytes, heldBytes int
+}
 
 // evaluateLimitedMove is economy.Evaluate within the move budget.
-func (s *Shard) evaluateLimitedMove(f *fragment) (economy.Verdict, *meridianv1.Error) {
+func (b *moveBudget) evaluateLimitedMove(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	if reservedBytes := f.command.ReservedMoveBytes; reservedBytes != 0 {
-		verdict, _, refusal := s.economy.EvaluateWithinLimit(&f.command, f.plan, int(reservedBytes))
+		verdict, _, refusal := b.economy.EvaluateWithinLimit(&f.command, f.plan, int(reservedBytes))
 		return verdict, refusal
 	}
-	limitBytes := s.getMoveLimit(f, s.moveBudget.heldBytes)
-	verdict, movedBytes, refusal := s.economy.EvaluateWithinLimit(&f.command, f.plan, limitBytes)
+	limitBytes := b.getMoveLimit(f, b.heldBytes)
+	verdict, movedBytes, refusal := b.economy.EvaluateWithinLimit(&f.command, f.plan, limitBytes)
 	// A reservation that awaits a silent shard can last for a whole outage, so it does not count against moves among the other
 	// shards. Finding those visits every reservation, which only a move above limitBytes pays for.
-	if movedBytes > limitBytes && s.channels.HasSilentPeer() && !s.awaitsSilentShard(f) {
-		if higherLimitBytes := s.getMoveLimit(f, s.moveBudget.heldBytes-s.sumBlockedMoveBytes()); higherLimitBytes >= movedBytes {
-			verdict, movedBytes, refusal = s.economy.EvaluateWithinLimit(&f.command, f.plan, higherLimitBytes)
+	if movedBytes > limitBytes && b.channels.HasSilentPeer() && !b.awaitsSilentShard(f) {
+		if higherLimitBytes := b.getMoveLimit(f, b.heldBytes-b.sumBlockedMoveBytes()); higherLimitBytes >= movedBytes {
+			verdict, movedBytes, refusal = b.economy.EvaluateWithinLimit(&f.command, f.plan, higherLimitBytes)
 		}
 	}
 	// A refusal counts, which bounds the time that an entry spends on them. VerdictWait must change no state.
 	if verdict != economy.VerdictWait {
-		s.moveBudget.entryBytes += movedBytes
+		b.entryBytes += movedBytes
 	}
 	return verdict, refusal
 }
 
 // getMoveLimit returns the bytes that f may move if reservations use heldBytes of the budget.
-func (s *Shard) getMoveLimit(f *fragment, heldBytes int) int {
-	usedBytes := max(s.moveBudget.entryBytes, heldBytes)
-	s.visitAwaitedShards(f, func(peer command.ShardID) { usedBytes = max(usedBytes, s.channels.GetOutboxBytes(peer)) })
+func (b *moveBudget) getMoveLimit(f *fragment, heldBytes int) int {
+	usedBytes := max(b.entryBytes, heldBytes)
+	b.peers.visitAwaitedShards(f, func(peer command.ShardID) { usedBytes = max(usedBytes, b.channels.GetOutboxBytes(peer)) })
 	return max(smallMoveBytes, maxMoveBytes-usedBytes)
 }
 
 // sumBlockedMoveBytes returns the part of moveBudget.heldBytes whose transactions await a silent shard.
-func (s *Shard) sumBlockedMoveBytes() (blockedBytes int) {
-	for holder := s.reserved.first; holder != nil; holder = holder.next {
-		if s.awaitsSilentShard(holder) {
+func (b *moveBudget) sumBlockedMoveBytes() (blockedBytes int) {
+	for holder := b.fragments.reserved.first; holder != nil; holder = holder.next {
+		if b.awaitsSilentShard(holder) {
 			blockedBytes += holder.plan.GetMovedBytes()
 		}
 	}
 	return blockedBytes
 }
 
-func (s *Shard) awaitsSilentShard(f *fragment) (isSilent bool) {
-	s.visitAwaitedShards(f, func(peer command.ShardID) { isSilent = isSilent || s.channels.GetSilenceMs(peer) > 0 })
+func (b *moveBudget) awaitsSilentShard(f *fragment) (isSilent bool) {
+	b.peers.visitAwaitedShards(f, func(peer command.ShardID) { isSilent = isSilent || b.channels.GetSilenceMs(peer) > 0 })
 	return isSilent
 }

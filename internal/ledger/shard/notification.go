@@ -36,7 +36,7 @@ type notifier struct {
 }
 
 // appendCommitRecord stores the record that has the effects of the last economy.Economy.Commit, and notifies the holders of its accounts.
-func (s *Shard) appendCommitRecord(record *meridianv1.TransactionRecord) {
+func (s *sharedState) appendCommitRecord(record *meridianv1.TransactionRecord) {
 	s.history.Append(record)
 	if holders := s.economy.GetHolders(); len(holders) > 0 && s.notifier.notify != nil {
 		s.notifier.notifyHolders(holders, record)
@@ -78,7 +78,7 @@ func findAccountEffects(sorted []*meridianv1.Effect, account uint64) []*meridian
 // GetLiveIncarnations returns bounds of the live incarnation of location, which belongs to this shard: it is above ended and
 // at most opened. No shard commits under the incarnations up to ended any more.
 func (s *Shard) GetLiveIncarnations(location uint64) (ended, opened uint64) {
-	state := s.findSession(location)
+	state := s.sessions.findSession(location)
 	if state == nil {
 		return 0, 0
 	}
@@ -87,8 +87,8 @@ func (s *Shard) GetLiveIncarnations(location uint64) (ended, opened uint64) {
 
 // notifySessionEnd runs when every shard has confirmed the revocation of state. One shard's revocation is not enough,
 // because the others may still commit under the session.
-func (s *Shard) notifySessionEnd(state *session) {
-	if ended := state.getFencedIncarnation(); ended != 0 && s.notifier.notify != nil {
-		s.notifier.notify(Notification{Session: command.Session{Location: state.location, Incarnation: ended}, Position: ordering.Position{Timestamp: s.clock.Value()}})
+func (m *sessionManager) notifySessionEnd(state *session) {
+	if ended := state.getFencedIncarnation(); ended != 0 && m.notifier.notify != nil {
+		m.notifier.notify(Notification{Session: command.Session{Location: state.location, Incarnation: ended}, Position: ordering.Position{Timestamp: m.clock.Value()}})
 	}
 }

@@ -16,7 +16,7 @@ func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
 	c.deliver(1, 2) // The payer's shard votes yes; the vote stays undelivered.
 	coordinator := c.shards[1]
 	coordinator.applyEntry(func() {
-		coordinator.refuseFragment(coordinator.attempts.Get(getRequestKey(c.compile(request))), newUnavailableError("timeout"))
+		coordinator.transactions.refuseFragment(coordinator.fragments.attempts.Get(getRequestKey(c.compile(request))), newUnavailableError("timeout"))
 	})
 	c.requireCode(first, meridianv1.Code_CODE_UNAVAILABLE)
 	c.deliver(1, 2)
@@ -186,7 +186,7 @@ func checkRandomSchedulesConserveMoney(t *testing.T, newCluster func(*testing.T)
 			case 2:
 				before := c.shards[shard].AppendState(nil)
 				waiters := map[uint64]Waiter{}
-				for _, f := range c.shards[shard].fragments.All() {
+				for _, f := range c.shards[shard].fragments.byID.All() {
 					waiters[f.id] = f.waiter
 				}
 				c.shards[shard].restart()
@@ -194,7 +194,7 @@ func checkRandomSchedulesConserveMoney(t *testing.T, newCluster func(*testing.T)
 					t.Fatalf("seed %d: shard %d differs after a restart", seed, shard)
 				}
 				for id, waiter := range waiters {
-					c.shards[shard].findFragment(id).waiter = waiter
+					c.shards[shard].fragments.findFragment(id).waiter = waiter
 				}
 			default:
 				c.deliver(testShardIDs[random.IntN(3)], shard)

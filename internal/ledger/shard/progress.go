@@ -13,5 +13,5 @@ type Progress struct {
 // GetProgress takes one step for each shard of the cluster.
 func (s *Shard) GetProgress() Progress {
 	oldest, last := s.market.GetPayableSequences()
-	return Progress{SessionCount: len(s.sessions.byLocation), ExpiredSessionCount: s.expiredSessionCount, OldestPayableSequence: oldest, LastSequence: last}
+	return Progress{SessionCount: len(s.sessions.table.byLocation), ExpiredSessionCount: s.sessions.expiredCount, OldestPayableSequence: oldest, LastSequence: last}
 }

@@ -13,31 +13,37 @@ const maxViewBytes = 32 << 20
 
 // readBudget counts the views of the logged reads. A read of a few hundred bytes can ask for 20 MiB,
 // which every replica builds, and builds again when it replays the log. The counts are equal on all replicas.
-type readBudget struct{ entryBytes, heldBytes int }
+type readBudget struct {
+	*sharedState
+	reads    *readResponder
+	feeBooks *feeBookIndexer
+
+	entryBytes, heldBytes int
+}
 
 // checkReadBudget returns the reason why the shard must not evaluate the read transactionID now, or nil.
-func (s *Shard) checkReadBudget(transactionID uint64) *meridianv1.Error {
-	viewBytes := max(s.readBudget.entryBytes, s.readBudget.heldBytes)
-	queuedBytes := s.channels.GetOutboxBytes(getCoordinator(transactionID))
+func (b *readBudget) checkReadBudget(transactionID uint64) *meridianv1.Error {
+	viewBytes := max(b.entryBytes, b.heldBytes)
+	queuedBytes := b.channels.GetOutboxBytes(getCoordinator(transactionID))
 	if viewBytes < maxViewBytes && queuedBytes <= maxOutboxBytes {
 		return nil
 	}
-	return newOverloadedError("shard %d has %d bytes of read results, and %d bytes queued for the read's coordinator", s.id, viewBytes, queuedBytes)
+	return newOverloadedError("shard %d has %d bytes of read results, and %d bytes queued for the read's coordinator", b.id, viewBytes, queuedBytes)
 }
 
 // evaluateRead is economy.Evaluate within the read budget.
-func (s *Shard) evaluateRead(f *fragment) (economy.Verdict, *meridianv1.Error) {
-	if refusal := cmp.Or(s.checkFeeBooks(&f.command), s.checkReadBudget(f.id)); refusal != nil {
+func (b *readBudget) evaluateRead(f *fragment) (economy.Verdict, *meridianv1.Error) {
+	if refusal := cmp.Or(b.feeBooks.checkFeeBooks(&f.command), b.checkReadBudget(f.id)); refusal != nil {
 		return economy.VerdictNo, refusal
 	}
-	verdict, refusal := s.economy.Evaluate(&f.command, f.plan)
+	verdict, refusal := b.economy.Evaluate(&f.command, f.plan)
 	viewBytes := f.plan.GetViewBytes()
-	if s.readBudget.entryBytes += viewBytes; viewBytes > maxViewBytes {
+	if b.entryBytes += viewBytes; viewBytes > maxViewBytes {
 		return economy.VerdictNo, newError(meridianv1.Code_CODE_CAPACITY_EXCEEDED,
-			"the read's accounts on shard %d have %d bytes, the limit is %d", s.id, viewBytes, maxViewBytes)
+			"the read's accounts on shard %d have %d bytes, the limit is %d", b.id, viewBytes, maxViewBytes)
 	}
 	if verdict == economy.VerdictYes {
-		s.withholdAccountViews(f)
+		b.reads.withholdAccountViews(f)
 	}
 	return verdict, refusal
 }

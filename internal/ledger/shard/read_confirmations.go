@@ -14,7 +14,7 @@ import (
 // it still held its view when the commit arrived.
 
 // isCancellableRead reports whether f may be cancelled even after its vote or its handoff.
-func (s *Shard) isCancellableRead(f *fragment) bool {
+func (s *sharedState) isCancellableRead(f *fragment) bool {
 	return f.command.Type == command.TypeRead && s.entryVersion >= command.EntryVersion4
 }
 
@@ -25,42 +25,42 @@ type unconfirmedRead struct {
 	response *meridianv1.Response
 	// missingCount is the number of participants that have not confirmed.
 	missingCount int
-	// deadlineMs is the value of Shard.elapsedMs at which waiter gets a retryable error instead.
+	// deadlineMs is the value of sharedState.elapsedMs at which waiter gets a retryable error instead.
 	deadlineMs uint64
 }
 
 // awaitReadConfirmations keeps the response to the read f, which has participants.
-func (s *Shard) awaitReadConfirmations(f *fragment, response *meridianv1.Response) {
+func (r *readResponder) awaitReadConfirmations(f *fragment, response *meridianv1.Response) {
 	kept := &meridianv1.Response{Timestamp: response.Timestamp, Read: &meridianv1.ReadResult{Accounts: response.Read.Accounts, Book: response.Read.Book.CloneVT()}}
-	timeoutMs := max(confirmationTimeoutMs, replyRoundTripCount*s.getRoundTripMs(f))
-	s.unconfirmedReads[f.id] = &unconfirmedRead{f.waiter, f.encoded, kept, len(f.participants), s.elapsedMs + timeoutMs}
+	timeoutMs := max(confirmationTimeoutMs, replyRoundTripCount*r.peers.getRoundTripMs(f))
+	r.unconfirmed[f.id] = &unconfirmedRead{f.waiter, f.encoded, kept, len(f.participants), r.elapsedMs + timeoutMs}
 }
 
-func (s *Shard) handleReadConfirmed(transactionID uint64) {
-	read := s.unconfirmedReads[transactionID]
+func (r *readResponder) handleReadConfirmed(transactionID uint64) {
+	read := r.unconfirmed[transactionID]
 	if read == nil {
 		return
 	}
 	if read.missingCount--; read.missingCount == 0 {
-		delete(s.unconfirmedReads, transactionID)
+		delete(r.unconfirmed, transactionID)
 		var c command.Command
 		_ = c.Decode(read.encoded) // These bytes have been decoded before.
-		s.deliverReadResponse(read.waiter, transactionID, &c, read.response)
+		r.deliverReadResponse(read.waiter, transactionID, &c, read.response)
 	}
 }
 
 // failUnconfirmedRead answers the caller of transactionID, if that is a read which awaits a confirmation.
-func (s *Shard) failUnconfirmedRead(transactionID uint64) {
-	if read := s.unconfirmedReads[transactionID]; read != nil {
-		delete(s.unconfirmedReads, transactionID)
-		s.respondWithError(read.waiter, 0, newUnavailableError("a shard has not confirmed its view for the read %d", transactionID))
+func (r *readResponder) failUnconfirmedRead(transactionID uint64) {
+	if read := r.unconfirmed[transactionID]; read != nil {
+		delete(r.unconfirmed, transactionID)
+		r.respondWithError(read.waiter, 0, newUnavailableError("a shard has not confirmed its view for the read %d", transactionID))
 	}
 }
 
-func (s *Shard) failOverdueReads() {
-	for _, transactionID := range slices.Sorted(maps.Keys(s.unconfirmedReads)) {
-		if s.unconfirmedReads[transactionID].deadlineMs <= s.elapsedMs {
-			s.failUnconfirmedRead(transactionID)
+func (r *readResponder) failOverdueReads() {
+	for _, transactionID := range slices.Sorted(maps.Keys(r.unconfirmed)) {
+		if r.unconfirmed[transactionID].deadlineMs <= r.elapsedMs {
+			r.failUnconfirmedRead(transactionID)
 		}
 	}
 }

@@ -22,31 +22,40 @@ type ViewKey struct {
 	Account uint64
 }
 
-func (s *Shard) mustWithhold(viewBytes int) bool {
-	return viewBytes > s.limits.MaxLoggedViewBytes && s.entryVersion >= command.EntryVersion3
+// readResponder builds the results of logged reads, and holds each until its participants have confirmed it.
+type readResponder struct {
+	*sharedState
+	peers *peerMonitor
+
+	// unconfirmed is indexed by transaction ID.
+	unconfirmed map[uint64]*unconfirmedRead
+}
+
+func (r *readResponder) mustWithhold(viewBytes int) bool {
+	return viewBytes > r.limits.MaxLoggedViewBytes && r.entryVersion >= command.EntryVersion3
 }
 
 // withholdAccountViews follows a yes verdict on the read f.
-func (s *Shard) withholdAccountViews(f *fragment) {
-	if s.mustWithhold(f.plan.GetViewBytes()) {
-		f.plan.TakeViews(func(account uint64, view []byte) { s.observer.KeepView(ViewKey{f.id, account}, view) })
+func (r *readResponder) withholdAccountViews(f *fragment) {
+	if r.mustWithhold(f.plan.GetViewBytes()) {
+		f.plan.TakeViews(func(account uint64, view []byte) { r.observer.KeepView(ViewKey{f.id, account}, view) })
 	}
 }
 
 // appendBookView appends the book's view in scratch to the outcome of the read f, or nothing if it withholds it.
-func (s *Shard) appendBookView(message []byte, f *fragment) []byte {
-	if !s.mustWithhold(s.scratch.bookView.SizeVT()) {
-		return codec.AppendProto(message, &s.scratch.bookView)
+func (r *readResponder) appendBookView(message []byte, f *fragment) []byte {
+	if !r.mustWithhold(r.scratch.bookView.SizeVT()) {
+		return codec.AppendProto(message, &r.scratch.bookView)
 	}
-	s.observer.KeepView(ViewKey{TransactionID: f.id}, codec.AppendProto(nil, &s.scratch.bookView))
+	r.observer.KeepView(ViewKey{TransactionID: f.id}, codec.AppendProto(nil, &r.scratch.bookView))
 	return message
 }
 
 // collectReadResult returns the result of the read f, with nil for each withheld view.
-func (s *Shard) collectReadResult(f *fragment, votes [][]byte) *meridianv1.ReadResult {
+func (r *readResponder) collectReadResult(f *fragment, votes [][]byte) *meridianv1.ReadResult {
 	result := &meridianv1.ReadResult{}
-	if s.economy.CollectViews(&f.command, f.plan, votes, result); f.command.UsesBook() && s.scratch.bookView.Commodity != 0 {
-		result.Book = &s.scratch.bookView
+	if r.economy.CollectViews(&f.command, f.plan, votes, result); f.command.UsesBook() && r.scratch.bookView.Commodity != 0 {
+		result.Book = &r.scratch.bookView
 	}
 	return result
 }
@@ -57,33 +66,33 @@ func isCompleteResult(c *command.Command, result *meridianv1.ReadResult) bool {
 }
 
 // respondToRead ends the coordinator's part of a read that has committed.
-func (s *Shard) respondToRead(f *fragment, votes [][]byte, response *meridianv1.Response) {
-	switch response.Read = s.collectReadResult(f, votes); {
+func (r *readResponder) respondToRead(f *fragment, votes [][]byte, response *meridianv1.Response) {
+	switch response.Read = r.collectReadResult(f, votes); {
 	case f.waiter == 0:
-	case s.isCancellableRead(f) && len(f.participants) > 0:
-		s.awaitReadConfirmations(f, response)
+	case r.isCancellableRead(f) && len(f.participants) > 0:
+		r.awaitReadConfirmations(f, response)
 	default:
-		s.deliverReadResponse(f.waiter, f.id, &f.command, response)
+		r.deliverReadResponse(f.waiter, f.id, &f.command, response)
 	}
 }
 
-func (s *Shard) deliverReadResponse(waiter Waiter, transactionID uint64, c *command.Command, response *meridianv1.Response) {
+func (r *readResponder) deliverReadResponse(waiter Waiter, transactionID uint64, c *command.Command, response *meridianv1.Response) {
 	if isCompleteResult(c, response.Read) {
-		s.respond(waiter, response)
+		r.respond(waiter, response)
 	} else {
-		s.observer.CompleteRead(waiter, transactionID, c, response)
+		r.observer.CompleteRead(waiter, transactionID, c, response)
 	}
 }
 
 // sendReadOutcome decides a read that was handed off to this shard's accounts. Under command.EntryVersion3, the outcome has
 // the response if no view is withheld.
-func (s *Shard) sendReadOutcome(f *fragment) {
-	response := s.beginResponse(s.clock.IssueTimestamp())
-	message := s.beginMessage(messageOutcome, f.id, response.Timestamp)
-	if !s.isCancellableRead(f) {
-		if response.Read = s.collectReadResult(f, s.scratch.votes); isCompleteResult(&f.command, response.Read) {
-			message = s.beginResponseMessage(f.id, response)
+func (r *readResponder) sendReadOutcome(f *fragment) {
+	response := r.beginResponse(r.clock.IssueTimestamp())
+	message := r.beginMessage(messageOutcome, f.id, response.Timestamp)
+	if !r.isCancellableRead(f) {
+		if response.Read = r.collectReadResult(f, r.scratch.votes); isCompleteResult(&f.command, response.Read) {
+			message = r.beginResponseMessage(f.id, response)
 		}
 	}
-	s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(message))
+	r.sendMessage(getCoordinator(f.id), f.plan.AppendVote(message))
 }

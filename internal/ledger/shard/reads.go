@@ -12,7 +12,7 @@ import (
 // undecided transaction holds what c reads: another shard may have acknowledged that one already.
 // A read that MustLogRead must not be passed. The result is valid until the next call.
 func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool {
-	if response.Error = s.checkFeeBooks(c); response.Error != nil {
+	if response.Error = s.feeBooks.checkFeeBooks(c); response.Error != nil {
 		response.Timestamp, response.Read = 0, nil
 		return true
 	}
@@ -37,7 +37,7 @@ func (s *Shard) Clock() int64 { return s.clock.Value() }
 // GetClosedTimestamp returns a timestamp at or below which the shard will apply nothing more. A
 // transaction commits above each of its votes, and no later vote is below the clock.
 func (s *Shard) GetClosedTimestamp() int64 {
-	if oldest := s.reserved.first; oldest != nil {
+	if oldest := s.fragments.reserved.first; oldest != nil {
 		return oldest.voteClock
 	}
 	return s.clock.Value()
@@ -51,5 +51,5 @@ func (s *Shard) PreloadAccount(account uint64) { s.economy.PreloadAccount(accoun
 
 // HasUndecidedVote reports whether a transaction for which the shard voted while its Clock was at most clock is undecided.
 func (s *Shard) HasUndecidedVote(clock int64) bool {
-	return s.reserved.first != nil && s.reserved.first.voteClock <= clock
+	return s.fragments.reserved.first != nil && s.fragments.reserved.first.voteClock <= clock
 }

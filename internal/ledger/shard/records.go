@@ -16,7 +16,7 @@ const (
 
 // beginRecord returns the header that every shard stores for a transaction, in a record that the
 // next call reuses.
-func (s *Shard) beginRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
+func (s *sharedState) beginRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := &s.scratch.record
 	*record = meridianv1.TransactionRecord{
 		Timestamp: timestamp, TransactionId: transactionID, Actor: c.Actor, Kind: c.Type.RecordKind(), Reason: c.Reason,
@@ -32,7 +32,7 @@ func (s *Shard) beginRecord(c *command.Command, transactionID uint64, timestamp 
 }
 
 // beginCoordinatorRecord is beginRecord with the fields that only the actor's shard stores.
-func (s *Shard) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
+func (s *sharedState) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := s.beginRecord(c, transactionID, timestamp)
 	record.Metadata, record.Operator, record.Commodity, record.Fingerprint = c.Metadata, string(c.Operator), c.Order.Commodity, c.Fingerprint
 	if c.Type == command.TypeTransaction {
@@ -62,7 +62,7 @@ func (s *Shard) beginCoordinatorRecord(c *command.Command, transactionID uint64,
 }
 
 // recordEffects stores the effects in scratch, if there are any, as this shard's part of a transaction.
-func (s *Shard) recordEffects(c *command.Command, transactionID uint64, timestamp int64) {
+func (s *sharedState) recordEffects(c *command.Command, transactionID uint64, timestamp int64) {
 	if effects := s.scratch.effects.Effects(); len(effects) > 0 {
 		record := s.beginRecord(c, transactionID, timestamp)
 		record.Effects = effects
@@ -71,7 +71,7 @@ func (s *Shard) recordEffects(c *command.Command, transactionID uint64, timestam
 }
 
 // recordOwnTransaction stores the effects in scratch as a new transaction of the ledger itself.
-func (s *Shard) recordOwnTransaction(kind string) {
+func (s *sharedState) recordOwnTransaction(kind string) {
 	s.scratch.record = meridianv1.TransactionRecord{
 		Timestamp: s.clock.IssueTimestamp(), TransactionId: s.issueTransactionID(), Kind: kind, Effects: s.scratch.effects.Effects(),
 	}

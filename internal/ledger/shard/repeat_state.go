@@ -21,17 +21,17 @@ type RepeatState struct {
 func (s *Shard) CaptureRepeatState(c *command.Command) RepeatState {
 	captured := RepeatState{timestamp: s.clock.Value()}
 	switch {
-	case s.attempts.Get(getRequestKey(c)) != nil:
+	case s.fragments.attempts.Get(getRequestKey(c)) != nil:
 	case c.Type == command.TypeOpenSession:
 		captured.isSessionSettled = true
-		if state := s.sessions.byLocation[c.Actor]; state != nil {
+		if state := s.sessions.table.byLocation[c.Actor]; state != nil {
 			copied := *state
 			copied.unconfirmed, copied.waiters = slices.Clone(state.unconfirmed), nil
 			endsOpening := state.isOpening && c.Flag
-			captured.session, captured.isSessionSettled = &copied, !s.isAwaitingConfirmations(state) && !endsOpening
+			captured.session, captured.isSessionSettled = &copied, !s.sessions.isAwaitingConfirmations(state) && !endsOpening
 		}
 	default:
-		captured.isFreezeSettled = s.freezeJobs.byKey[getCancellationKey(c.Actor)] == nil
+		captured.isFreezeSettled = s.freezes.jobs.byKey[getCancellationKey(c.Actor)] == nil
 	}
 	return captured
 }

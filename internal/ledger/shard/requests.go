@@ -10,45 +10,54 @@ import (
 // maxJoinerCount bounds the callers of one attempt. An older one is left to its own deadline.
 const maxJoinerCount = 8
 
+// requestResolver finds the pending attempt or the stored result of a request ID, and closes an ID that has neither.
+type requestResolver struct {
+	*sharedState
+	transactions *transactionProtocol
+	fragments    *fragmentTable
+	peers        *peerMonitor
+	freezes      *freezeManager
+}
+
 // answerDuplicate handles an action whose request ID has a result or a pending attempt, and reports
 // whether it had. The ID is checked before the lease, so a retry under any lease gets the result.
-func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
-	if attempt := s.findAttempt(c); attempt != nil {
+func (r *requestResolver) answerDuplicate(c *command.Command, waiter Waiter) bool {
+	if attempt := r.findAttempt(c); attempt != nil {
 		if attempt.command.Fingerprint == c.Fingerprint {
-			s.joinAttempt(attempt, waiter)
+			r.joinAttempt(attempt, waiter)
 		} else {
 			// The attempt may end with no result, so the conflict is not yet permanent.
-			s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
+			r.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
 		}
 		return true
 	}
-	record := s.findStoredResult(c)
+	record := r.findStoredResult(c)
 	if record != nil {
-		s.respondWithRecord(waiter, record)
+		r.respondWithRecord(waiter, record)
 	}
 	return record != nil
 }
 
 // findAttempt returns the pending attempt under the request ID of c, or nil. It also returns nil if a session's record
 // answers c: only an action without a session can be pending beside that record, and its result will not apply to c.
-func (s *Shard) findAttempt(c *command.Command) *fragment {
-	attempt := s.attempts.Get(getRequestKey(c))
+func (r *requestResolver) findAttempt(c *command.Command) *fragment {
+	attempt := r.fragments.attempts.Get(getRequestKey(c))
 	if attempt == nil || attempt.command.IsSessionRequest() {
 		return attempt
 	}
-	if record := c.SelectRecord(s.history.FindRequest(c.Actor, c.RequestID)); record != nil && command.IsSessionRecord(record) {
+	if record := c.SelectRecord(r.history.FindRequest(c.Actor, c.RequestID)); record != nil && command.IsSessionRecord(record) {
 		return nil
 	}
 	return attempt
 }
 
 // findStoredResult returns the record that answers c, or nil if c must be executed.
-func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
-	return s.selectStoredResult(c, s.history.FindRequest(c.Actor, c.RequestID))
+func (r *requestResolver) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
+	return r.selectStoredResult(c, r.history.FindRequest(c.Actor, c.RequestID))
 }
 
-func (s *Shard) selectStoredResult(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
-	if s.entryVersion < command.EntryVersion4 && len(records) > 0 {
+func (r *requestResolver) selectStoredResult(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
+	if r.entryVersion < command.EntryVersion4 && len(records) > 0 {
 		return matchRecord(c, records[0])
 	}
 	return matchRecord(c, c.SelectRecord(records))
@@ -84,12 +93,12 @@ func matchRecord(c *command.Command, record *meridianv1.TransactionRecord) *meri
 		"request_id %x of actor %d was used with another body", c.RequestID, c.Actor)}
 }
 
-func (s *Shard) joinAttempt(attempt *fragment, waiter Waiter) {
+func (r *requestResolver) joinAttempt(attempt *fragment, waiter Waiter) {
 	if waiter == 0 {
 		return
 	}
-	if refusal := s.findSilentPeer(attempt); refusal != nil {
-		s.respondWithError(waiter, 0, refusal)
+	if refusal := r.peers.findSilentPeer(attempt); refusal != nil {
+		r.respondWithError(waiter, 0, refusal)
 		return
 	}
 	attempt.joiners = appendWaiter(attempt.joiners, waiter)
@@ -104,41 +113,50 @@ func appendWaiter[Element any](waiters []Element, waiter Element) []Element {
 
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
 // cancelled, unless another shard has the decision or the closure does not apply to it.
-func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
-	attempt, closure := s.findAttempt(c), c.MakeClosure()
-	records := s.history.FindRequest(c.Actor, c.RequestID)
-	switch stored := s.selectStoredResult(c, records); {
+func (r *requestResolver) resolveRequest(c *command.Command, waiter Waiter) {
+	attempt, closure := r.findAttempt(c), c.MakeClosure()
+	records := r.history.FindRequest(c.Actor, c.RequestID)
+	switch stored := r.selectStoredResult(c, records); {
 	case stored != nil && attempt == nil:
-		s.respondWithRecord(waiter, stored)
+		r.respondWithRecord(waiter, stored)
 		return
 	case attempt == nil:
 	case attempt.handedOff && attempt.command.IsSessionRequest() && !c.IsSessionRequest():
 		// Its result would not close the ID for the actions without a session.
-		s.respondWithError(waiter, 0, cmp.Or(s.findSilentPeer(attempt), newUnavailableError("request_id %x has a pending attempt with a session", c.RequestID)))
+		r.respondWithError(waiter, 0, cmp.Or(r.peers.findSilentPeer(attempt), newUnavailableError("request_id %x has a pending attempt with a session", c.RequestID)))
 		return
 	case attempt.handedOff || attempt.command.IsExemptFrom(closure):
-		s.joinAttempt(attempt, waiter)
+		r.joinAttempt(attempt, waiter)
 		return
 	}
 	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)
 	closed.Closure = closure
-	timestamp := s.clock.Value()
+	timestamp := r.clock.Value()
 	if attempt != nil {
-		s.abortTransaction(attempt, timestamp, closed)
+		r.transactions.abortTransaction(attempt, timestamp, closed)
 	} else {
-		s.storeRejection(c, s.issueTransactionID(), timestamp, closed)
+		r.storeRejection(c, r.issueTransactionID(), timestamp, closed)
 	}
 	if attempt == nil && len(records) > 0 && command.IsSessionRecord(records[0]) && !c.IsWithoutSession {
-		s.respondWithRecord(waiter, matchRecord(c, records[0]))
+		r.respondWithRecord(waiter, matchRecord(c, records[0]))
 	} else {
-		s.respondWithError(waiter, timestamp, closed)
+		r.respondWithError(waiter, timestamp, closed)
 	}
 }
 
 // storeRejection makes a rejection final, so that a delayed copy of the request cannot commit.
-func (s *Shard) storeRejection(c *command.Command, transactionID uint64, timestamp int64, rejection *meridianv1.Error) {
-	record := s.beginCoordinatorRecord(c, transactionID, timestamp)
+func (r *requestResolver) storeRejection(c *command.Command, transactionID uint64, timestamp int64, rejection *meridianv1.Error) {
+	record := r.beginCoordinatorRecord(c, transactionID, timestamp)
 	record.Error = rejection
-	s.history.Append(record)
-	s.counters.RejectedCount++
+	r.history.Append(record)
+	r.counters.RejectedCount++
+}
+
+func (r *requestResolver) respondWithRecord(waiter Waiter, record *meridianv1.TransactionRecord) {
+	if r.freezes.holdStoredResponse(waiter, record) {
+		return
+	}
+	response := r.beginResponse(record.Timestamp)
+	response.Action, response.Error = record.Result, record.Error
+	r.respond(waiter, response)
 }

@@ -39,41 +39,32 @@ func isFenced(code meridianv1.Code) bool { return code/100 == 3 }
 func isFinal(code meridianv1.Code) bool { return code/100 == 4 }
 
 // beginResponse returns an empty response that the next call reuses.
-func (s *Shard) beginResponse(timestamp int64) *meridianv1.Response {
+func (s *sharedState) beginResponse(timestamp int64) *meridianv1.Response {
 	s.scratch.response = meridianv1.Response{Timestamp: timestamp}
 	return &s.scratch.response
 }
 
 // beginActionResult returns an empty result that the next call reuses.
-func (s *Shard) beginActionResult(transactionID uint64) *meridianv1.ActionResult {
+func (s *sharedState) beginActionResult(transactionID uint64) *meridianv1.ActionResult {
 	result := &s.scratch.actionResult
 	*result = meridianv1.ActionResult{TransactionId: transactionID, CreatedItemIds: result.CreatedItemIds[:0]}
 	return result
 }
 
-func (s *Shard) respond(waiter Waiter, response *meridianv1.Response) {
+func (s *sharedState) respond(waiter Waiter, response *meridianv1.Response) {
 	if waiter != 0 {
 		s.observer.Respond(waiter, response)
 	}
 }
 
-func (s *Shard) respondWithError(waiter Waiter, timestamp int64, refusal *meridianv1.Error) {
+func (s *sharedState) respondWithError(waiter Waiter, timestamp int64, refusal *meridianv1.Error) {
 	response := s.beginResponse(timestamp)
 	response.Error = refusal
 	s.respond(waiter, response)
 }
 
-func (s *Shard) respondWithRecord(waiter Waiter, record *meridianv1.TransactionRecord) {
-	if s.holdStoredResponse(waiter, record) {
-		return
-	}
-	response := s.beginResponse(record.Timestamp)
-	response.Action, response.Error = record.Result, record.Error
-	s.respond(waiter, response)
-}
-
 // respondToAll answers the caller of an attempt and those who joined it.
-func (s *Shard) respondToAll(f *fragment, response *meridianv1.Response) {
+func (s *sharedState) respondToAll(f *fragment, response *meridianv1.Response) {
 	s.respond(f.waiter, response)
 	code := response.Error.GetCode()
 	if len(f.joiners) > 0 && (isFenced(code) || code == meridianv1.Code_CODE_NOT_FOUND || response.Error.GetClosure().GetSessionsOnly()) {

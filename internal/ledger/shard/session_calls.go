@@ -22,7 +22,7 @@ func makeSessionCall(c *command.Command, incarnation uint64) sessionCall {
 type sessionWaiter struct {
 	waiter Waiter
 	call   sessionCall
-	// deadlineMs is a value of Shard.elapsedMs.
+	// deadlineMs is a value of sharedState.elapsedMs.
 	deadlineMs uint64
 }
 
@@ -65,35 +65,35 @@ func (state *session) makeResult(location, incarnation uint64) *meridianv1.Sessi
 }
 
 // awaitSession answers waiter, unless it is 0, as soon as call has a final response, and otherwise after confirmationTimeoutMs.
-func (s *Shard) awaitSession(state *session, waiter Waiter, call sessionCall) {
-	if added := (sessionWaiter{waiter, call, s.elapsedMs + confirmationTimeoutMs}); waiter != 0 && !s.tryAnswerSessionWaiter(state, added) {
+func (m *sessionManager) awaitSession(state *session, waiter Waiter, call sessionCall) {
+	if added := (sessionWaiter{waiter, call, m.elapsedMs + confirmationTimeoutMs}); waiter != 0 && !m.tryAnswerSessionWaiter(state, added) {
 		state.waiters = appendWaiter(state.waiters, added)
-		s.sessions.awaited[state.location] = struct{}{}
+		m.table.awaited[state.location] = struct{}{}
 	}
 }
 
 // answerSessionWaiters follows each confirmation, and each tick while state has waiters.
-func (s *Shard) answerSessionWaiters(state *session) {
-	state.waiters = slices.DeleteFunc(state.waiters, func(waiting sessionWaiter) bool { return s.tryAnswerSessionWaiter(state, waiting) })
+func (m *sessionManager) answerSessionWaiters(state *session) {
+	state.waiters = slices.DeleteFunc(state.waiters, func(waiting sessionWaiter) bool { return m.tryAnswerSessionWaiter(state, waiting) })
 	if len(state.waiters) > 0 {
-		s.sessions.awaited[state.location] = struct{}{}
+		m.table.awaited[state.location] = struct{}{}
 	}
 }
 
-func (s *Shard) tryAnswerSessionWaiter(state *session, waiting sessionWaiter) bool {
-	if s.elapsedMs < waiting.deadlineMs && s.shouldDelaySessionCall(state, waiting.call) {
+func (m *sessionManager) tryAnswerSessionWaiter(state *session, waiting sessionWaiter) bool {
+	if m.elapsedMs < waiting.deadlineMs && m.shouldDelaySessionCall(state, waiting.call) {
 		return false
 	}
-	s.respond(waiting.waiter, state.makeResponse(waiting.call, s.clock.Value()))
+	m.respond(waiting.waiter, state.makeResponse(waiting.call, m.clock.Value()))
 	return true
 }
 
 // shouldDelaySessionCall reports whether further confirmations may soon improve the response to call.
-func (s *Shard) shouldDelaySessionCall(state *session, call sessionCall) bool {
+func (m *sessionManager) shouldDelaySessionCall(state *session, call sessionCall) bool {
 	if !state.isLive(call.incarnation) {
-		return !state.isFenced(call.incarnation) && s.isAwaitingConfirmations(state)
+		return !state.isFenced(call.incarnation) && m.isAwaitingConfirmations(state)
 	}
 	// An open waits for a silent shard too, so that an instance starts as soon as an election ends. One that may
 	// succeed waits only for the shards that answer, because they refuse its checkouts until they know the session.
-	return !state.isFenced(state.revoked) && !call.acceptsPartialFence || s.isAwaitingConfirmations(state)
+	return !state.isFenced(state.revoked) && !call.acceptsPartialFence || m.isAwaitingConfirmations(state)
 }

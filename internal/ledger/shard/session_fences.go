@@ -31,79 +31,90 @@ func (state *session) isFenced(incarnation uint64) bool {
 }
 
 // revokeSession ends the latest incarnation. The caller then broadcasts the fence.
-func (s *Shard) revokeSession(state *session) {
-	if s.entryVersion >= command.EntryVersion5 {
+func (m *sessionManager) revokeSession(state *session) {
+	if m.entryVersion >= command.EntryVersion5 {
 		state.fenced = state.getFencedIncarnation()
 	}
 	state.revoked, state.isOpening = state.opened, false
 }
 
 // broadcastFence is sendFences, and awaits the confirmation of every shard.
-func (s *Shard) broadcastFence(state *session) {
-	state.unconfirmed = make([]command.ShardID, len(s.slotMap.Ranges))
-	for index, shardRange := range s.slotMap.Ranges {
+func (m *sessionManager) broadcastFence(state *session) {
+	state.unconfirmed = make([]command.ShardID, len(m.slotMap.Ranges))
+	for index, shardRange := range m.slotMap.Ranges {
 		state.unconfirmed[index] = shardRange.Shard
 	}
-	s.sendFences(state)
+	m.sendFences(state)
 }
 
 // sendFences tells every shard, this one too, which incarnations of the location are opened and revoked.
-func (s *Shard) sendFences(state *session) {
-	state.confirmationDeadlineMs = s.elapsedMs + confirmationTimeoutMs
-	s.sessions.schedule(state, s.elapsedMs)
-	for _, shardRange := range s.slotMap.Ranges {
-		s.sendFence(shardRange.Shard, state)
+func (m *sessionManager) sendFences(state *session) {
+	state.confirmationDeadlineMs = m.elapsedMs + confirmationTimeoutMs
+	m.table.schedule(state, m.elapsedMs)
+	for _, shardRange := range m.slotMap.Ranges {
+		m.sendFence(shardRange.Shard, state)
 	}
 }
 
-// extendFence is broadcastFence for a shard that a split has added.
-func (s *Shard) extendFence(added command.ShardID, state *session) {
-	state.unconfirmed = append(state.unconfirmed, added)
-	s.sessions.schedule(state, s.elapsedMs)
-	s.sendFence(added, state)
+// broadcastAllFences is broadcastFence for every location.
+func (m *sessionManager) broadcastAllFences() {
+	for _, location := range m.table.listLocations() {
+		m.broadcastFence(m.table.byLocation[location])
+	}
 }
 
-func (s *Shard) sendFence(destination command.ShardID, state *session) {
-	fence := pendingFence{source: s.id, location: state.location, opened: state.opened, revoked: state.revoked}
-	if destination == s.id {
-		s.handleFence(fence)
+// extendFences is broadcastAllFences for a shard that a split has added.
+func (m *sessionManager) extendFences(added command.ShardID) {
+	for _, location := range m.table.listLocations() {
+		if state := m.table.byLocation[location]; m.slots.Contains(command.AccountSlot(location)) {
+			state.unconfirmed = append(state.unconfirmed, added)
+			m.table.schedule(state, m.elapsedMs)
+			m.sendFence(added, state)
+		}
+	}
+}
+
+func (m *sessionManager) sendFence(destination command.ShardID, state *session) {
+	fence := pendingFence{source: m.id, location: state.location, opened: state.opened, revoked: state.revoked}
+	if destination == m.id {
+		m.fences.handleFence(fence)
 	} else {
-		s.sendFenceMessage(destination, messageFence, fence)
+		m.sendFenceMessage(destination, messageFence, fence)
 	}
 }
 
-func (s *Shard) sendFenceMessage(destination command.ShardID, kind messageType, fence pendingFence) {
-	message := s.beginMessage(kind, fence.location, s.clock.Value())
-	s.sendMessage(destination, codec.AppendUint(codec.AppendUint(message, fence.opened), fence.revoked))
+func (m *sessionManager) sendFenceMessage(destination command.ShardID, kind messageType, fence pendingFence) {
+	message := m.beginMessage(kind, fence.location, m.clock.Value())
+	m.sendMessage(destination, codec.AppendUint(codec.AppendUint(message, fence.opened), fence.revoked))
 }
 
-func (s *Shard) handleFenceConfirmed(fence pendingFence) {
-	state, hasStrictFences := s.sessions.byLocation[fence.location], s.entryVersion >= command.EntryVersion5
+func (m *sessionManager) handleFenceConfirmed(fence pendingFence) {
+	state, hasStrictFences := m.table.byLocation[fence.location], m.entryVersion >= command.EntryVersion5
 	if state == nil || fence.revoked != state.revoked || fence.opened != state.opened && !hasStrictFences {
 		return
 	}
 	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
 	if len(state.unconfirmed) == 0 && hasStrictFences {
-		s.finishFence(state)
-		s.notifySessionEnd(state)
+		m.finishFence(state)
+		m.notifySessionEnd(state)
 	}
-	s.sessions.schedule(state, s.elapsedMs)
-	s.answerSessionWaiters(state)
+	m.table.schedule(state, m.elapsedMs)
+	m.answerSessionWaiters(state)
 }
 
 // finishFence runs when every shard has confirmed state.revoked, possibly several times.
-func (s *Shard) finishFence(state *session) {
+func (m *sessionManager) finishFence(state *session) {
 	if state.fenced = state.revoked; !state.isOpening {
 		return
 	}
 	state.isOpening = false
-	if s.extendSession(state); s.elapsedMs >= state.confirmationDeadlineMs {
+	if m.extendSession(state); m.elapsedMs >= state.confirmationDeadlineMs {
 		state.expiryMs += openRetryWindowMs
 	}
 }
 
 // isAwaitingConfirmations reports whether a shard that is not silent may still confirm the latest change in time.
-func (s *Shard) isAwaitingConfirmations(state *session) bool {
-	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
-	return s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited)
+func (m *sessionManager) isAwaitingConfirmations(state *session) bool {
+	isAwaited := func(shard command.ShardID) bool { return m.channels.GetSilenceMs(shard) == 0 }
+	return m.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited)
 }

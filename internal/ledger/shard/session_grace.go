@@ -17,7 +17,7 @@ const (
 // tell one such instance from a dead one, but it sees the pattern: many sessions are overdue together, and then
 // overdue ones are renewed. The leader then logs ticks for ApplyGraceTick. Neither field is replicated state.
 type sessionGrace struct {
-	// endMs is the value of Shard.elapsedMs until which the latest late renewal counts.
+	// endMs is the value of sharedState.elapsedMs until which the latest late renewal counts.
 	endMs uint64
 	// isApplying is true during ApplyGraceTick.
 	isApplying bool
@@ -32,30 +32,32 @@ func (state *session) getGraceEndMs() uint64 {
 }
 
 // observeRenewal precedes the renewal of state.
-func (s *Shard) observeRenewal(state *session) {
-	if !state.isOpening && state.isOverdue(s.elapsedMs) {
-		s.sessionGrace.endMs = s.elapsedMs + lateRenewalGraceMs
+func (m *sessionManager) observeRenewal(state *session) {
+	if !state.isOpening && state.isOverdue(m.elapsedMs) {
+		m.grace.endMs = m.elapsedMs + lateRenewalGraceMs
 	}
 }
 
 // AreRenewalsDelayed reports whether the leader's next tick should be one for ApplyGraceTick.
-func (s *Shard) AreRenewalsDelayed() bool {
-	overdueCount := s.sessions.counts[sessionOverdue]
-	liveCount := s.sessions.counts[sessionRenewed] + overdueCount
-	return s.elapsedMs < s.sessionGrace.endMs || overdueCount >= minOverdueSessionCount && overdueCount*overdueSessionDivisor > liveCount
+func (s *Shard) AreRenewalsDelayed() bool { return s.sessions.areRenewalsDelayed() }
+
+func (m *sessionManager) areRenewalsDelayed() bool {
+	overdueCount := m.table.counts[sessionOverdue]
+	liveCount := m.table.counts[sessionRenewed] + overdueCount
+	return m.elapsedMs < m.grace.endMs || overdueCount >= minOverdueSessionCount && overdueCount*overdueSessionDivisor > liveCount
 }
 
 // ApplyGraceTick is ApplyTick, except that a session expires only once it has also used up its grace period.
 func (s *Shard) ApplyGraceTick(elapsedMs uint64) {
-	s.sessionGrace.isApplying = true
+	s.sessions.grace.isApplying = true
 	s.ApplyTick(elapsedMs)
-	s.sessionGrace.isApplying = false
+	s.sessions.grace.isApplying = false
 }
 
-func (s *Shard) hasExpired(state *session) bool {
+func (m *sessionManager) hasExpired(state *session) bool {
 	expiryMs := state.expiryMs
-	if s.sessionGrace.isApplying {
+	if m.grace.isApplying {
 		expiryMs = state.getGraceEndMs()
 	}
-	return state.isLive(state.opened) && !state.isOpening && s.elapsedMs >= expiryMs
+	return state.isLive(state.opened) && !state.isOpening && m.elapsedMs >= expiryMs
 }

@@ -31,14 +31,14 @@ func TestTickFindsWhatAScanOfAllSessionsFinds(t *testing.T) {
 			s.restart()
 		}
 		liveBefore := map[*session]bool{}
-		for _, state := range s.sessions.byLocation {
+		for _, state := range s.sessions.table.byLocation {
 			liveBefore[state] = state.isLive(state.opened)
 		}
 		isGraceTick := step%130 < 120
 		s.applyEntry(func() { map[bool]func(uint64){true: s.ApplyGraceTick, false: s.ApplyTick}[isGraceTick](100) })
 		c.deliverAmong()
 		var expectedCounts [sessionPhaseCount]int
-		for _, state := range s.sessions.byLocation {
+		for _, state := range s.sessions.table.byLocation {
 			endMs := map[bool]uint64{true: state.getGraceEndMs(), false: state.expiryMs}[isGraceTick]
 			switch isLive := state.isLive(state.opened); {
 			case isLive != (liveBefore[state] && s.elapsedMs < endMs):
@@ -51,8 +51,8 @@ func TestTickFindsWhatAScanOfAllSessionsFinds(t *testing.T) {
 				expectedCounts[sessionRenewed]++
 			}
 		}
-		if s.sessions.counts != expectedCounts {
-			t.Fatalf("counts %v at %d ms, expected %v", s.sessions.counts, s.elapsedMs, expectedCounts)
+		if s.sessions.table.counts != expectedCounts {
+			t.Fatalf("counts %v at %d ms, expected %v", s.sessions.table.counts, s.elapsedMs, expectedCounts)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func TestRevocationDrainsVotedFragments(t *testing.T) {
 			return i.submit(withLease(i.newOrder(i.player, order), i.session, 1))
 		},
 		"read": func(i testInstance) Waiter {
-			i.shards[2].maxHandoffWaitMs = 0
+			i.shards[2].transactions.maxHandoffWaitMs = 0
 			defer i.deliver(2, 1)
 			return i.submit(newRead(i.other, i.player))
 		},
@@ -136,8 +136,8 @@ func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
 	i.execute(closeSession)
 	i.tick(3, 1)
 	for id, s := range i.shards {
-		if s.saveCheckpoint(); len(s.sessions.byLocation)+s.economy.Usage().LocationCount != 0 {
-			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions.byLocation), s.economy.Usage().LocationCount)
+		if s.saveCheckpoint(); len(s.sessions.table.byLocation)+s.economy.Usage().LocationCount != 0 {
+			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions.table.byLocation), s.economy.Usage().LocationCount)
 		}
 	}
 	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)

@@ -10,29 +10,44 @@ import (
 // for a tick. Smaller ones wait, so that the fills of one tick share a transaction.
 const backlogOperationCount = 128
 
+// settler delivers the payables of the local books in transactions of its own.
+type settler struct {
+	*sharedState
+	transactions *transactionProtocol
+	fragments    *fragmentTable
+	peers        *peerMonitor
+
+	// settling holds the destinations with a settlement in flight.
+	settling map[command.ShardID]struct{}
+	// settleAgain lists the destinations whose next settlement starts at the end of the entry.
+	settleAgain []command.ShardID
+	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
+	awaitsSettlements bool
+}
+
 // startSettlements starts a settlement to each shard that is owed payables.
-func (s *Shard) startSettlements() {
+func (s *settler) startSettlements() {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
 	s.settleAgain = append(s.settleAgain, s.scratch.shards...)
 }
 
 // continueSettlements starts the settlements in settleAgain, which may grow meanwhile.
-func (s *Shard) continueSettlements() {
+func (s *settler) continueSettlements() {
 	for index := 0; index < len(s.settleAgain); index++ {
 		s.startSettlement(s.settleAgain[index])
-		s.queues.EvaluateWoken()
+		s.fragments.queues.EvaluateWoken()
 	}
 	s.settleAgain = s.settleAgain[:0]
 }
 
 // startSettlement begins the delivery of payables to the accounts of destination. Only one is in
 // flight for each destination, because a second would deliver the same payables again.
-func (s *Shard) startSettlement(destination command.ShardID) {
+func (s *settler) startSettlement(destination command.ShardID) {
 	s.awaitsSettlements = s.awaitsSettlements && len(s.settling) > 0
-	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.market.HasPayables(destination) || s.checkPeer(destination) != nil {
+	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.market.HasPayables(destination) || s.peers.checkPeer(destination) != nil {
 		return
 	}
-	f := s.allocateFragment()
+	f := s.fragments.allocateFragment()
 	s.market.BuildSettlement(destination, &f.command)
 	if s.entryVersion >= command.EntryVersion4 {
 		// The provenance needs it to tell the fills that this settlement covers from those before its commit.
@@ -40,15 +55,15 @@ func (s *Shard) startSettlement(destination command.ShardID) {
 	}
 	f.encoded, f.settlementShard = f.command.Append(nil), destination
 	s.settling[destination] = struct{}{}
-	s.startTransaction(f)
+	s.transactions.startTransaction(f)
 }
 
 // commitSettlement subtracts from the payables exactly what the accounts accepted.
-func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
+func (s *settler) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	c := &f.command
 	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
 	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
-	s.release(f)
+	s.transactions.release(f)
 	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
 	s.recordEffects(c, f.id, timestamp)
 	delete(s.settling, f.settlementShard)
@@ -59,34 +74,34 @@ func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 
 // reportBlockedPayees precedes the refusal of the settlement f. The payables of its accounts that wait for a silent shard
 // are set aside, because every later settlement would start with them and be refused too.
-func (s *Shard) reportBlockedPayees(f *fragment) {
+func (s *settler) reportBlockedPayees(f *fragment) {
 	if s.entryVersion < command.EntryVersion4 || f.reserved {
 		return
 	}
 	var accounts []uint64
 	for _, leg := range f.entry.Legs {
-		if _, isBlocked := s.blockedAccounts[leg.Account]; isBlocked && s.mustPayeeWait(f, leg) {
+		if _, isBlocked := s.peers.blockedAccounts[leg.Account]; isBlocked && s.mustPayeeWait(f, leg) {
 			accounts = append(accounts, leg.Account)
 		}
 	}
 	switch {
 	case len(accounts) == 0:
 	case s.isCoordinator(f):
-		s.setPayablesAside(f, accounts)
+		s.deferPayables(f, accounts)
 	default:
 		s.sendMessage(getCoordinator(f.id), appendUints(s.beginMessage(messagePayeesBlocked, f.id, 0), accounts...))
 	}
 }
 
 // mustPayeeWait reports whether the part of the settlement f for leg depends on a reservation. It overwrites the plan of f.
-func (s *Shard) mustPayeeWait(f *fragment, leg command.Leg) bool {
+func (s *settler) mustPayeeWait(f *fragment, leg command.Leg) bool {
 	part := command.Command{Type: command.TypeSettlement, Legs: []command.Leg{leg}}
 	for _, operation := range f.command.Operations {
 		if operation.Account == leg.Account {
 			part.Operations = append(part.Operations, operation)
 		}
 	}
-	s.attachPlan(f)
+	s.fragments.attachPlan(f)
 	verdict, _ := s.economy.Evaluate(&part, f.plan)
 	return verdict == economy.VerdictWait
 }
@@ -99,8 +114,8 @@ func readAccounts(reader *codec.Reader) (accounts []uint64) {
 	return accounts
 }
 
-// setPayablesAside keeps the payables that the settlement f has for accounts out of the next one, which need not wait for a tick.
-func (s *Shard) setPayablesAside(f *fragment, accounts []uint64) {
-	s.market.SetPayablesAside(&f.command, accounts)
+// deferPayables keeps the payables that the settlement f has for accounts out of the next one, which need not wait for a tick.
+func (s *settler) deferPayables(f *fragment, accounts []uint64) {
+	s.market.DeferPayables(&f.command, accounts)
 	s.settleAgain = append(s.settleAgain, f.settlementShard)
 }

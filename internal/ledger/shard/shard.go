@@ -8,12 +8,9 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/memory/freelist"
-	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/ledger/market"
 	"github.com/dovetailforge/meridian/internal/ledger/ordering"
@@ -75,87 +72,31 @@ type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes int }
 
 // Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
 //
-// The shard of a command's actor coordinates it; the shards of its other accounts participate.
-//
-//  1. The coordinator queues its fragment and sends each participant the command. A participant queues
-//     its fragment at a timestamp above the coordinator's and returns that proposal at once.
-//  2. The largest proposal is the position of every fragment. A sole participant knows it already.
-//  3. In its turn each fragment checks its guards, reserves what it needs, and votes.
-//  4. With every vote yes, the coordinator commits at a timestamp above all the votes, or, if the command
-//     uses a book, hands that decision to the book's shard. It then tells the participants.
-//
-// Reservations last until the decision is applied, so commit timestamps are a strict serial order. A
-// command on one shard with nothing queued on its accounts takes all four steps in one call, and one on
-// two shards first tries a shorter protocol (handoff.go).
-// Channels never lose a message, so the protocol has no recovery code: a failed shard is only slow,
-// and timeouts (timeouts.go) keep it from delaying the commands that do not need it.
+// It passes each input to a component. A component owns the state of one mechanism, embeds the sharedState, and
+// names the other components that it uses.
 type Shard struct {
-	id       command.ShardID
-	slots    command.SlotRange
-	slotMap  *command.SlotMap
-	economy  *economy.Economy
-	market   *market.Market
-	channels *channel.Set
-	queues   *ordering.Queues[*fragment]
-	history  History
-	observer Observer
-	notifier notifier
-	failure  error
-	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
-	maxHandoffWaitMs uint64
-	limits           Limits
+	sharedState
+	transactions transactionProtocol
+	fragments    fragmentTable
+	requests     requestResolver
+	peers        peerMonitor
+	moveBudget   moveBudget
+	readBudget   readBudget
+	reads        readResponder
+	books        bookExecutor
+	settlements  settler
+	sessions     sessionManager
+	fences       fenceManager
+	freezes      freezeManager
+	feeBooks     feeBookIndexer
+	splits       splitter
+	lookahead    Lookahead
 
-	entryVersion byte
-	clock        ordering.Clock
-	// elapsedMs is the sum of the logged ticks: the leaders' monotonic time, without the elections.
-	elapsedMs        uint64
-	transactionCount uint64
-	// identifierFloor is 0 unless the shard was restored from a backup.
-	identifierFloor uint64
-
-	// fragments holds the undecided fragments by transaction ID, and attempts those of them that this
-	// shard coordinates by request ID.
-	fragments  hashtable.Table[hashtable.ID, *fragment]
-	attempts   hashtable.Table[requestKey, *fragment]
-	reserved   fragmentList
-	readBudget readBudget
-	moveBudget moveBudget
-	// unconfirmedReads is indexed by transaction ID.
-	unconfirmedReads map[uint64]*unconfirmedRead
-	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
-	blockedAccounts map[uint64]command.ShardID
-	// expiredSessionCount is for metrics, and is not replicated state.
-	expiredSessionCount uint64
-	// settling holds the destinations with a settlement in flight.
-	settling map[command.ShardID]struct{}
-	// settleAgain lists the destinations whose next settlement starts at the end of the entry.
-	settleAgain []command.ShardID
-	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
-	awaitsSettlements  bool
-	split              *Split
-	sessions           sessionTable
-	sessionGrace       sessionGrace
-	fences             []pendingFence
-	freezeJobs         freezeJobs
 	partialMessages    partialMessages
 	revokedCredentials credentialSet
 	quotaShares        quotashare.Table
-	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
-	entryExpiryCount int
-	// isAnnounced is true once announceShard has run.
-	isAnnounced bool
-	// nextFeeBookSlot is the first slot whose books may be missing in their fee recipients' order indexes, or command.SlotCount.
-	nextFeeBookSlot command.Slot
-	// indexedFeeBookSlots holds the slots of the replies beyond nextFeeBookSlot, sorted by First. They may overlap.
-	indexedFeeBookSlots []command.SlotRange
-
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
-	counters       Counters
-	freeFragments  freelist.List[fragment]
-	freePlans      freelist.List[economy.Plan]
-	lookahead      Lookahead
-	scratch        scratch
 }
 
 // Counters count the events since the replica was opened. They are not replicated state.
@@ -168,38 +109,46 @@ type Counters struct {
 	AbandonedCount uint64
 }
 
-// scratch holds the objects that are reused from one input to the next.
-type scratch struct {
-	message         []byte
-	payload         []byte
-	votes           [][]byte
-	amounts         []int64
-	shards          []command.ShardID
-	outcome         command.BookOutcome
-	effects         effect.List
-	record          meridianv1.TransactionRecord
-	session         meridianv1.Session
-	leases          []*meridianv1.Lease
-	accounts        []uint64
-	actionResult    meridianv1.ActionResult
-	orderResult     meridianv1.OrderResult
-	bookView        meridianv1.BookView
-	instantBookView meridianv1.BookView
-	readResult      meridianv1.ReadResult
-	response        meridianv1.Response
+// newShard returns a Shard with connected components, and without an economy or a market.
+func newShard(config Config) *Shard {
+	s := &Shard{partialMessages: partialMessages{}}
+	s.sharedState = sharedState{
+		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer, notifier: notifier{notify: config.Notify},
+		channels: channel.NewSet(config.ID),
+		limits:   Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
+	}
+	shared := &s.sharedState
+	s.transactions = transactionProtocol{
+		sharedState: shared, maxHandoffWaitMs: defaultMaxHandoffWaitMs, fragments: &s.fragments, requests: &s.requests,
+		peers: &s.peers, moveBudget: &s.moveBudget, readBudget: &s.readBudget, reads: &s.reads, books: &s.books,
+		settlements: &s.settlements, sessions: &s.sessions, freezes: &s.freezes, splits: &s.splits, lookahead: &s.lookahead,
+	}
+	s.fragments = fragmentTable{sharedState: shared, queues: ordering.NewQueues(s.transactions.evaluateFragment)}
+	s.requests = requestResolver{sharedState: shared, transactions: &s.transactions, fragments: &s.fragments, peers: &s.peers, freezes: &s.freezes}
+	s.peers = peerMonitor{sharedState: shared, blockedAccounts: map[uint64]command.ShardID{}, fragments: &s.fragments, splits: &s.splits}
+	s.moveBudget = moveBudget{sharedState: shared, fragments: &s.fragments, peers: &s.peers}
+	s.readBudget = readBudget{sharedState: shared, reads: &s.reads, feeBooks: &s.feeBooks}
+	s.reads = readResponder{sharedState: shared, unconfirmed: map[uint64]*unconfirmedRead{}, peers: &s.peers}
+	s.books = bookExecutor{sharedState: shared, readBudget: &s.readBudget, freezes: &s.freezes, feeBooks: &s.feeBooks}
+	s.settlements = settler{
+		sharedState: shared, settling: map[command.ShardID]struct{}{}, transactions: &s.transactions, fragments: &s.fragments,
+		peers: &s.peers,
+	}
+	s.sessions = sessionManager{sharedState: shared, table: newSessionTable(), requests: &s.requests, fences: &s.fences}
+	s.fences = fenceManager{sharedState: shared, fragments: &s.fragments, sessions: &s.sessions}
+	s.freezes = freezeManager{sharedState: shared}
+	s.feeBooks = feeBookIndexer{sharedState: shared, nextSlot: command.SlotCount, fragments: &s.fragments, splits: &s.splits}
+	s.splits = splitter{
+		sharedState: shared, fragments: &s.fragments, peers: &s.peers, settlements: &s.settlements, sessions: &s.sessions,
+		fences: &s.fences, feeBooks: &s.feeBooks,
+	}
+	s.lookahead.shard = s
+	return s
 }
 
 // Open returns the shard in the state of the checkpoint in config.Rows, or a new one if there is none.
 func Open(config Config) (*Shard, error) {
-	s := &Shard{
-		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer, notifier: notifier{notify: config.Notify},
-		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs, nextFeeBookSlot: command.SlotCount,
-		limits:          Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
-		partialMessages: partialMessages{}, unconfirmedReads: map[uint64]*unconfirmedRead{},
-		settling: map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
-	}
-	s.lookahead.shard = s
-	s.queues = ordering.NewQueues(s.evaluateFragment)
+	s := newShard(config)
 	encodedFragments, err := s.readState(config.Rows)
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: read the checkpoint: %w", config.ID, err)
@@ -220,10 +169,10 @@ func Open(config Config) (*Shard, error) {
 	}
 	s.SetMemoryLimit(config.MemoryLimitBytes)
 	s.market.SetSlotMap(s.slotMap)
-	if s.split != nil && s.split.Child == s.id {
+	if s.splits.split != nil && s.splits.split.Child == s.id {
 		s.becomeChild()
 	}
-	if err := s.restoreFragments(encodedFragments); err != nil {
+	if err := s.transactions.restoreFragments(encodedFragments); err != nil {
 		return nil, fmt.Errorf("shard %d: %w", s.id, err)
 	}
 	return s, nil
@@ -232,21 +181,21 @@ func Open(config Config) (*Shard, error) {
 // BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	if s.entryVersion = version; version < command.EntryVersion4 {
-		s.nextFeeBookSlot, s.indexedFeeBookSlots = 0, nil
+		s.feeBooks.nextSlot, s.feeBooks.indexedSlots = 0, nil
 	}
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes, s.moveBudget.entryBytes = 0, 0
 	s.releaseLargeScratch()
-	s.prefetchFreePlans()
-	s.expireOrders()
+	s.fragments.prefetchFreePlans()
+	s.books.expireOrders()
 }
 
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
 func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	s.lookahead.advanceTo(encoded)
-	f, err := s.decodeFragment(encoded)
+	f, err := s.lookahead.decodeFragment(encoded)
 	switch c := &f.command; {
 	case err != nil:
 		s.fail(fmt.Errorf("logged command: %w", err))
@@ -256,30 +205,30 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 		}
 	case s.IsCredentialRevoked(c.CredentialID):
 		s.respondWithError(waiter, 0, NewRevokedCredentialError())
-	case c.Type.IsAction() && s.answerDuplicate(c, waiter):
+	case c.Type.IsAction() && s.requests.answerDuplicate(c, waiter):
 	case c.Type.IsAction() || c.Type == command.TypeRead || c.Barrier == command.BarrierAccount:
 		f.waiter = waiter
-		s.startTransaction(f)
-		s.queues.EvaluateWoken()
+		s.transactions.startTransaction(f)
+		s.fragments.queues.EvaluateWoken()
 		return
 	default:
 		s.applyControlCommand(c, waiter)
 	}
-	s.freeFragment(f)
-	s.queues.EvaluateWoken()
+	s.fragments.freeFragment(f)
+	s.fragments.queues.EvaluateWoken()
 }
 
 // applyControlCommand executes a command that is not a transaction.
 func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 	switch c.Type {
 	case command.TypeResolve:
-		s.resolveRequest(c, waiter)
+		s.requests.resolveRequest(c, waiter)
 	case command.TypeOpenSession:
-		s.openSession(c, waiter)
+		s.sessions.openSession(c, waiter)
 	case command.TypeRenewSession:
-		s.renewSession(c, waiter)
+		s.sessions.renewSession(c, waiter)
 	case command.TypeCloseSession:
-		s.closeSession(c, waiter)
+		s.sessions.closeSession(c, waiter)
 	case command.TypeSetQuotaShare:
 		s.setQuotaShare(c, waiter)
 	default:
@@ -303,7 +252,7 @@ func (s *Shard) ApplyPacket(packet []byte) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	s.queues.EvaluateWoken()
+	s.fragments.queues.EvaluateWoken()
 	return err
 }
 
@@ -311,23 +260,17 @@ func (s *Shard) ApplyPacket(packet []byte) error {
 // after each input. The state is then undefined, and must be neither stored, sent nor used for a response.
 func (s *Shard) Failure() error { return s.failure }
 
-func (s *Shard) fail(err error) {
-	if s.failure == nil {
-		s.failure = err
-	}
-}
-
 // AdvanceClock advances the clock to timestamp and to the entry's wall time.
 func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s.clock.WallTime())) }
 
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
 	s.lookahead.reset()
-	s.continueFreezeJobs()
-	s.continueSettlements()
-	s.completeFences()
-	s.announceShard()
-	s.continueSplit()
+	s.freezes.continueFreezeJobs()
+	s.settlements.continueSettlements()
+	s.fences.completeFences()
+	s.splits.announceShard()
+	s.splits.continueSplit()
 	s.economy.Trim()
 	s.market.Trim()
 }
@@ -345,10 +288,10 @@ func (s *Shard) SlotMap() *command.SlotMap { return s.slotMap }
 func (s *Shard) Counters() Counters { return s.counters }
 
 // PendingCount returns the number of undecided transactions.
-func (s *Shard) PendingCount() int { return s.fragments.Len() }
+func (s *Shard) PendingCount() int { return s.fragments.byID.Len() }
 
 // HasUndecidedActions reports whether an action that this shard coordinates may still commit.
-func (s *Shard) HasUndecidedActions() bool { return s.attempts.Len() > 0 }
+func (s *Shard) HasUndecidedActions() bool { return s.fragments.attempts.Len() > 0 }
 
 // SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
 // take up to half of it, and the accounts get what the books leave.
@@ -362,20 +305,4 @@ func (s *Shard) SetMemoryLimit(limitBytes int64) {
 func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {
 	accounts, books := s.economy.Usage(), s.market.Usage()
 	return accounts.ResidentBytes + books.ResidentBytes, accounts.DirtyBytes + books.DirtyBytes, accounts.CheckpointBytes
-}
-
-const shardIDBits = 16
-
-// issueTransactionID returns a new ID, whose low bits name this shard as its coordinator.
-func (s *Shard) issueTransactionID() uint64 {
-	s.transactionCount++
-	return s.makeTransactionID(s.transactionCount)
-}
-
-func (s *Shard) makeTransactionID(number uint64) uint64 {
-	return number<<shardIDBits | uint64(s.id)
-}
-
-func getCoordinator(transactionID uint64) command.ShardID {
-	return command.ShardID(transactionID & (1<<shardIDBits - 1))
 }

@@ -20,21 +20,21 @@ const (
 )
 
 // getRoundTripMs returns the longest round trip to a shard that f needs.
-func (s *Shard) getRoundTripMs(f *fragment) (roundTripMs uint64) {
-	s.visitAwaitedShards(f, func(shard command.ShardID) { roundTripMs = max(roundTripMs, s.channels.GetRoundTripMs(shard)) })
+func (m *peerMonitor) getRoundTripMs(f *fragment) (roundTripMs uint64) {
+	m.visitAwaitedShards(f, func(shard command.ShardID) { roundTripMs = max(roundTripMs, m.channels.GetRoundTripMs(shard)) })
 	return min(roundTripMs, maxRoundTripMs)
 }
 
 // findOverduePeer returns an error if f needs a shard whose silence is longer than its round trip explains. For an action that is
 // yet to be handed off, which is final, any silence counts.
-func (s *Shard) findOverduePeer(f *fragment) *meridianv1.Error {
-	if !s.channels.HasSilentPeer() || f.decidingShard != 0 && f.command.Type != command.TypeRead {
-		return s.findSilentPeer(f)
+func (m *peerMonitor) findOverduePeer(f *fragment) *meridianv1.Error {
+	if !m.channels.HasSilentPeer() || f.decidingShard != 0 && f.command.Type != command.TypeRead {
+		return m.findSilentPeer(f)
 	}
-	return s.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
-		if s.channels.GetSilenceMs(shard) < min(replyRoundTripCount*s.channels.GetRoundTripMs(shard), maxToleratedSilenceMs) {
+	return m.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
+		if m.channels.GetSilenceMs(shard) < min(replyRoundTripCount*m.channels.GetRoundTripMs(shard), maxToleratedSilenceMs) {
 			return nil
 		}
-		return s.checkSilence(shard)
+		return m.checkSilence(shard)
 	})
 }

@@ -23,7 +23,7 @@ type Split struct {
 	// Metadata is the proposer's own, such as the child's voters.
 	Metadata []byte
 
-	// deadlineMs is the value of Shard.elapsedMs from which a split that is still draining may be abandoned.
+	// deadlineMs is the value of sharedState.elapsedMs from which a split that is still draining may be abandoned.
 	deadlineMs uint64
 	// isTaken is true from the end of the drain until FinishSplit.
 	isTaken bool
@@ -44,7 +44,9 @@ func readSplit(reader *codec.Reader) *Split {
 
 // ApplySplit starts to drain for an encoded Split. It ignores one that is done, or that does not
 // divide exactly this shard's slots, so the proposer may repeat it until it takes effect.
-func (s *Shard) ApplySplit(encoded []byte) {
+func (s *Shard) ApplySplit(encoded []byte) { s.splits.startSplit(encoded) }
+
+func (s *splitter) startSplit(encoded []byte) {
 	reader := codec.NewReader(encoded)
 	split := readSplit(&reader)
 	if err := reader.Err(); err != nil {
@@ -62,11 +64,27 @@ func (s *Shard) ApplySplit(encoded []byte) {
 	}
 }
 
+// splitter takes the shard's splits, and exchanges slot maps with the other shards.
+type splitter struct {
+	*sharedState
+	fragments   *fragmentTable
+	peers       *peerMonitor
+	settlements *settler
+	sessions    *sessionManager
+	fences      *fenceManager
+	feeBooks    *feeBookIndexer
+
+	// split is nil unless one is draining or taken.
+	split *Split
+	// isAnnounced is true once announceShard has run.
+	isAnnounced bool
+}
+
 // continueSplit takes the split if the shard has drained.
-func (s *Shard) continueSplit() {
+func (s *splitter) continueSplit() {
 	switch {
 	case s.split == nil:
-	case s.fragments.Len() == 0 && len(s.fences) == 0:
+	case s.fragments.byID.Len() == 0 && len(s.fences.pending) == 0:
 		s.split.isTaken = true
 		s.slots, _ = s.split.SlotMap.FindSlots(s.id)
 		s.sendSlotMap(s.split.SlotMap, s.split.Child)
@@ -77,7 +95,7 @@ func (s *Shard) continueSplit() {
 }
 
 // sendSlotMap sends slotMap to its other shards, except to skipped.
-func (s *Shard) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
+func (s *splitter) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
 	for _, shardRange := range slotMap.Ranges {
 		if shardRange.Shard != s.id && shardRange.Shard != skipped {
 			s.sendMessage(shardRange.Shard, s.buildSlotMapMessage(slotMap))
@@ -85,13 +103,13 @@ func (s *Shard) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
 	}
 }
 
-func (s *Shard) buildSlotMapMessage(slotMap *command.SlotMap) []byte {
+func (s *splitter) buildSlotMapMessage(slotMap *command.SlotMap) []byte {
 	return slotMap.Append(s.beginMessage(messageSlotMap, 0, 0))
 }
 
 // announceShard makes a child known to the shards that its parent may not reach, in its first entry of command.EntryVersion4. A
 // shard from an earlier version cannot tell whether it is a child. That entry also starts the requests for fee books.
-func (s *Shard) announceShard() {
+func (s *splitter) announceShard() {
 	if s.isAnnounced || s.entryVersion < command.EntryVersion4 {
 		return
 	}
@@ -103,81 +121,66 @@ func (s *Shard) announceShard() {
 			}
 		}
 	}
-	s.requestFeeBooks()
+	s.feeBooks.requestFeeBooks()
 }
 
 // canStillDrain reports whether a split that is past its deadline should go on. A drain takes a number of consensus rounds, whose
 // length the shard does not know. But unless a shard is silent, each attempt is decided or cancelled within attemptTimeoutMs.
-func (s *Shard) canStillDrain() bool {
-	return s.entryVersion >= command.EntryVersion3 && len(s.blockedAccounts) == 0 && s.elapsedMs < s.split.deadlineMs+attemptTimeoutMs
+func (s *splitter) canStillDrain() bool {
+	return s.entryVersion >= command.EntryVersion3 && len(s.peers.blockedAccounts) == 0 && s.elapsedMs < s.split.deadlineMs+attemptTimeoutMs
 }
 
 // HasSplit reports whether a split is draining or taken.
-func (s *Shard) HasSplit() bool { return s.split != nil }
+func (s *Shard) HasSplit() bool { return s.splits.split != nil }
 
 // AbandonSplit ends a split that is draining, as its timeout would. It is for a state that leaves its group.
-func (s *Shard) AbandonSplit() { s.split = nil }
+func (s *Shard) AbandonSplit() { s.splits.split = nil }
 
 // GetTakenSplit returns the split that the last entry took, or nil. The caller must then write a
 // checkpoint, give the child a copy of it and call FinishSplit, before it applies another entry.
 func (s *Shard) GetTakenSplit() *Split {
-	if s.split != nil && s.split.isTaken {
-		return s.split
+	if s.splits.split != nil && s.splits.split.isTaken {
+		return s.splits.split
 	}
 	return nil
 }
 
 // FinishSplit forgets the slots that went to the child.
 func (s *Shard) FinishSplit() {
-	s.split = nil
+	s.splits.split = nil
 	s.economy.SetSlots(s.slots)
 	s.market.SetSlots(s.slots)
 	s.market.SetSlotMap(s.slotMap)
-	s.freezeJobs.dropForeignJobs(s.slots)
-	s.dropForeignSessions()
+	s.freezes.jobs.dropForeignJobs(s.slots)
+	s.sessions.dropForeignSessions()
 }
 
 // becomeChild turns a copy of the parent's state into the child's initial state.
 func (s *Shard) becomeChild() {
-	s.split, s.isAnnounced = nil, false
+	s.splits.split, s.splits.isAnnounced = nil, false
 	s.channels.Reset()
 	clear(s.partialMessages)
 	s.economy.ResetTotals()
-	s.freezeJobs.dropForeignJobs(s.slots)
-	s.freezeJobs.abandonRounds()
-	s.dropForeignSessions()
+	s.freezes.jobs.dropForeignJobs(s.slots)
+	s.freezes.jobs.abandonRounds()
+	s.sessions.dropForeignSessions()
 	// Confirmations that were on their way to the parent will not reach the child, so it asks again.
-	for _, location := range s.sessions.listLocations() {
-		s.broadcastFence(s.sessions.byLocation[location])
-	}
-}
-
-func (s *Shard) dropForeignSessions() {
-	for location := range s.sessions.byLocation {
-		if !s.slots.Contains(command.AccountSlot(location)) {
-			s.sessions.remove(location)
-		}
-	}
+	s.sessions.broadcastAllFences()
 }
 
 // adoptSlotMap routes by slotMap from now on, if it is newer than the shard's own.
-func (s *Shard) adoptSlotMap(slotMap *command.SlotMap) {
+func (s *splitter) adoptSlotMap(slotMap *command.SlotMap) {
 	previous := s.slotMap
 	if slotMap.Version <= previous.Version {
 		return
 	}
-	s.slotMap, s.awaitsSettlements = slotMap, len(s.settling) > 0
+	s.slotMap, s.settlements.awaitsSettlements = slotMap, len(s.settlements.settling) > 0
 	s.market.SetSlotMap(slotMap)
 	// A new shard has missed any fence that its parent got after the split. The parent sent this map
 	// before it confirmed such a fence, so nobody has been told yet that every shard has confirmed.
 	for _, shardRange := range slotMap.Ranges {
-		if _, isKnown := previous.FindSlots(shardRange.Shard); isKnown {
-			continue
-		}
-		for _, location := range s.sessions.listLocations() {
-			if s.slots.Contains(command.AccountSlot(location)) {
-				s.extendFence(shardRange.Shard, s.sessions.byLocation[location])
-			}
+		if _, isKnown := previous.FindSlots(shardRange.Shard); !isKnown {
+			s.sessions.extendFences(shardRange.Shard)
 		}
 	}
 }

@@ -25,8 +25,8 @@ const unsectionedCount = 3
 var stateSections = []stateSection{
 	{
 		tag:    1,
-		append: func(s *Shard, buffer []byte) []byte { return s.freezeJobs.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.freezeJobs.read(reader) },
+		append: func(s *Shard, buffer []byte) []byte { return s.freezes.jobs.append(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.freezes.jobs.read(reader) },
 	},
 	{
 		tag:    2,
@@ -41,8 +41,8 @@ var stateSections = []stateSection{
 	},
 	{
 		tag:    10,
-		append: func(s *Shard, buffer []byte) []byte { return s.sessions.appendFenceProgress(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.sessions.readFenceProgress(reader, s.elapsedMs) },
+		append: func(s *Shard, buffer []byte) []byte { return s.sessions.table.appendFenceProgress(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.sessions.table.readFenceProgress(reader, s.elapsedMs) },
 	},
 	{
 		tag:    11,
@@ -86,7 +86,7 @@ func (s *Shard) readSections(reader *codec.Reader) error {
 
 // readUnsectioned reads the end of a state of stateFormatUnsectioned, which omits the trailing sections that are unused.
 func (s *Shard) readUnsectioned(reader *codec.Reader) error {
-	s.nextFeeBookSlot = 0
+	s.feeBooks.nextSlot = 0
 	for _, section := range stateSections[:unsectionedCount] {
 		if reader.Len() > 0 {
 			section.read(s, reader)
@@ -97,19 +97,19 @@ func (s *Shard) readUnsectioned(reader *codec.Reader) error {
 
 // appendUpgradeProgress appends the progress of the work that starts with the first entry of command.EntryVersion4.
 func (s *Shard) appendUpgradeProgress(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendBool(buffer, s.isAnnounced), uint64(s.nextFeeBookSlot))
-	for _, slots := range s.indexedFeeBookSlots {
+	buffer = codec.AppendUint(codec.AppendBool(buffer, s.splits.isAnnounced), uint64(s.feeBooks.nextSlot))
+	for _, slots := range s.feeBooks.indexedSlots {
 		buffer = appendSlotRange(buffer, slots)
 	}
 	return buffer
 }
 
 func (s *Shard) readUpgradeProgress(reader *codec.Reader) {
-	s.isAnnounced, s.nextFeeBookSlot = reader.Bool(), 0
+	s.splits.isAnnounced, s.feeBooks.nextSlot = reader.Bool(), 0
 	if reader.Len() > 0 {
-		s.nextFeeBookSlot = command.Slot(reader.Uint())
+		s.feeBooks.nextSlot = command.Slot(reader.Uint())
 	}
-	for s.indexedFeeBookSlots = s.indexedFeeBookSlots[:0]; reader.Len() > 0; {
-		s.indexedFeeBookSlots = append(s.indexedFeeBookSlots, readSlotRange(reader))
+	for s.feeBooks.indexedSlots = s.feeBooks.indexedSlots[:0]; reader.Len() > 0; {
+		s.feeBooks.indexedSlots = append(s.feeBooks.indexedSlots, readSlotRange(reader))
 	}
 }

@@ -10,37 +10,37 @@ import (
 // know, or has revoked, therefore has that shard as its participant, which refuses it with the cause.
 
 // startUnknownCheckout reports whether f is such a checkout, and if so begins its attempt.
-func (s *Shard) startUnknownCheckout(f *fragment) bool {
+func (t *transactionProtocol) startUnknownCheckout(f *fragment) bool {
 	c := &f.command
-	if c.Type != command.TypeCheckout || s.entryVersion < command.EntryVersion4 || s.economy.DecidesCheckout(c.Session, c.Actor) {
+	if c.Type != command.TypeCheckout || t.entryVersion < command.EntryVersion4 || t.economy.DecidesCheckout(c.Session, c.Actor) {
 		return false
 	}
-	if shard := s.slotMap.FindShard(command.AccountSlot(c.Session.Location)); shard != s.id {
+	if shard := t.slotMap.FindShard(command.AccountSlot(c.Session.Location)); shard != t.id {
 		f.participants = append(f.participants, participant{shard: shard})
-		s.startAttempt(f)
+		t.startAttempt(f)
 	} else {
-		f.id = s.issueTransactionID()
-		s.abortTransaction(f, s.clock.Value(), s.refuseCheckout(c))
+		f.id = t.issueTransactionID()
+		t.abortTransaction(f, t.clock.Value(), t.sessions.refuseCheckout(c))
 	}
 	return true
 }
 
 // refuseCheckout returns the refusal of the checkout c, whose shard did not know its session or had revoked it. Its location is local.
-func (s *Shard) refuseCheckout(c *command.Command) *meridianv1.Error {
-	refusal := s.newUnknownSessionError(c.Session)
-	if refusal.Code == meridianv1.Code_CODE_SESSION_REVOKED && s.entryVersion >= command.EntryVersion5 {
+func (m *sessionManager) refuseCheckout(c *command.Command) *meridianv1.Error {
+	refusal := m.newUnknownSessionError(c.Session)
+	if refusal.Code == meridianv1.Code_CODE_SESSION_REVOKED && m.entryVersion >= command.EntryVersion5 {
 		refusal.Account = c.Actor
 	}
 	return refusal
 }
 
-func (s *Shard) newUnknownSessionError(named command.Session) *meridianv1.Error {
-	switch state := s.findSession(named.Location); {
-	case state != nil && named.Incarnation <= state.revoked && s.entryVersion >= command.EntryVersion5:
+func (m *sessionManager) newUnknownSessionError(named command.Session) *meridianv1.Error {
+	switch state := m.findSession(named.Location); {
+	case state != nil && named.Incarnation <= state.revoked && m.entryVersion >= command.EntryVersion5:
 		return state.makeResponse(sessionCall{commandType: command.TypeCheckout, location: named.Location, incarnation: named.Incarnation}, 0).Error
 	case state != nil && named.Incarnation <= state.opened:
 		return newUnavailableError("incarnation %d of location %d had not reached the account's shard", named.Incarnation, named.Location)
-	case named.Incarnation <= s.identifierFloor:
+	case named.Incarnation <= m.identifierFloor:
 		// A restore has lost it, and every later incarnation exceeds the floor.
 		return newRevokedError(named.Location, named.Incarnation)
 	}

@@ -80,7 +80,7 @@
   expected_violation: "two results"
   target: ledger
   file: internal/ledger/shard/requests.go
-  original: "record := s.findStoredResult(c)"
+  original: "record := r.findStoredResult(c)"
   mutated: "var record *meridianv1.TransactionRecord"
 - name: checkpoint-omits-wait-mark
   expected_violation: "has digest"
@@ -93,7 +93,7 @@
   target: ledger
   file: internal/ledger/shard/contention.go
   original: "f.participants, f.voteCount = f.participants[:0], 0"
-  mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer s.abortTransaction(f, 0, newUnavailableError(\"cancelled\"))"
+  mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer t.abortTransaction(f, 0, newUnavailableError(\"cancelled\"))"
 - name: handed-off-read-holds-nothing
   expected_violation: "order"
   target: ledger
@@ -110,7 +110,7 @@
   expected_violation: "two results"
   target: ledger
   file: internal/ledger/shard/coordinator.go
-  original: "s.storeRejection(&f.command, f.id, timestamp, refusal)"
+  original: "t.requests.storeRejection(&f.command, f.id, timestamp, refusal)"
   mutated: ""
 - name: deliver-duplicate-message
   expected_violation: "has digest"
@@ -201,7 +201,7 @@
   test: TestExpiredOrdersAreNotReadAmendedOrCancelled
   target: ledger
   file: internal/ledger/shard/expiry.go
-  original: "if !s.market.HasExpiredOrders(commodity, timestamp) {"
+  original: "if !b.market.HasExpiredOrders(commodity, timestamp) {"
   mutated: "if timestamp > 0 {"
 - name: expired-taker-fills
   expected_violation: "checker: "
@@ -527,7 +527,7 @@
   target: ledger
   file: internal/ledger/shard/session_fences.go
   original: "state.revoked, state.isOpening = state.opened, false"
-  mutated: "state.revoked, state.isOpening = state.opened, false; n := Notification{Session: command.Session{Location: state.location, Incarnation: state.revoked}}; n.Timestamp = s.clock.Value(); if s.notifier.notify != nil && state.revoked != 0 { s.notifier.notify(n) }"
+  mutated: "state.revoked, state.isOpening = state.opened, false; n := Notification{Session: command.Session{Location: state.location, Incarnation: state.revoked}}; n.Timestamp = m.clock.Value(); if m.notifier.notify != nil && state.revoked != 0 { m.notifier.notify(n) }"
 - name: settlement-omits-partial-fills
   expected_violation: "checker: matching"
   target: ledger
