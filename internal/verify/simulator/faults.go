@@ -26,6 +26,7 @@ var faults = []fault{
 	{"power-loss-all", applyToAllNodes((*faultInjector).cutPower)},
 	{"power-loss-during-io", (*faultInjector).cutPowerDuringIO},
 	{"pause", (*faultInjector).pauseProcess},
+	{"throttle", (*faultInjector).throttleProcess},
 	{"partition", (*faultInjector).partitionNetwork},
 	{"one-way-partition", (*faultInjector).blockLinks},
 	{"bad-network", (*faultInjector).degradeNetwork},
@@ -196,6 +197,22 @@ func (f *faultInjector) cutPowerDuringIO(target *node) {
 func (f *faultInjector) pauseProcess(n *node) {
 	n.Pause()
 	f.Schedule(f.drawFaultDuration(), n.Resume)
+}
+
+// throttleProcess stops a process for most of each period, which is too short for an election.
+func (f *faultInjector) throttleProcess(n *node) {
+	period, duration := f.DrawDuration(30*time.Millisecond, 250*time.Millisecond), f.DrawDuration(time.Second, 4*time.Second)
+	for start := time.Duration(0); start < duration; start += period {
+		f.scheduleDuringFaults(start, n.Pause)
+		f.Schedule(start+period*7/10, n.Resume)
+	}
+	if ledger, isLedger := f.system.(*ledgerSystem); isLedger {
+		f.Schedule(duration, func() {
+			if core := ledger.gateways[n.ID()].core; core != nil && core.Health().IsSlow(n.ID()) {
+				f.counts["slow node"]++
+			}
+		})
+	}
 }
 
 func (f *faultInjector) partitionNetwork(target *node) {
