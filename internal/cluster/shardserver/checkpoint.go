@@ -161,6 +161,9 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 	active.isUrgent.Store(s.checkpoints.isUrgent || s.isSplitting)
 	s.checkpoints.active, s.checkpoints.isRequested, s.checkpoints.isUrgent = active, false, false
 	s.shard.BeginCheckpoint(active.batch)
+	if s.nextSplit.isPreparing && !s.isSplitting {
+		s.history.IndexAtNextSync()
+	}
 	s.history.Sync(func(state []byte, err error) {
 		if err != nil {
 			s.fail(fmt.Errorf("sync the history: %w", err))
@@ -231,7 +234,7 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	}
 	s.publishStats(0)
 	s.limitMemory()
-	s.logPreparedSplit()
+	s.continueSplitPreparation()
 	active.done(nil)
 }
 

@@ -134,8 +134,7 @@ type Server struct {
 	closed      bool
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
 	appliedIndex uint64
-	// splitInput is the split that the leader logs after its next checkpoint.
-	splitInput []byte
+	nextSplit    splitPreparation
 	// isSplitting is true while a split is handed over, and deferred holds the host's calls meanwhile.
 	isSplitting bool
 	deferred    []func()
@@ -191,7 +190,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	if err := s.openStorage(genesis, fail); err != nil {
 		return nil, replica.Checkpoint{}, err
 	}
-	if err := options.FS.RemoveAll(s.getBackupDirectory()); err != nil {
+	if err := errors.Join(options.FS.RemoveAll(s.getBackupDirectory()), options.FS.RemoveAll(s.getSegmentCopyPath())); err != nil {
 		return nil, replica.Checkpoint{}, err
 	}
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
@@ -349,7 +348,7 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
-	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
+	s.leadership, s.transmitter, s.nextSplit.input = leadership, nil, nil
 	s.proposer.isRestored.Store(s.lifecycle.isRestored)
 	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)

@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -19,28 +20,6 @@ type Child struct {
 	// Directory is the child's checkpoint, as of the parent's entry at Index.
 	Directory string
 	Index     uint64
-}
-
-// ProposeSplit starts split if this replica leads. It is safe on any goroutine. The split is abandoned if
-// the shard cannot drain, so the caller repeats it until Stats shows the new slots.
-//
-// The shard pauses for the split's own checkpoint, so every replica first takes an ordinary one, which
-// leaves that one little to write.
-func (s *Server) ProposeSplit(split shard.Split) {
-	s.post(func() {
-		if s.leadership != 0 && s.splitInput == nil && !s.shard.HasSplit() && split.SlotMap.Version > s.shard.SlotMap().Version {
-			s.splitInput = appendInput(nil, inputSplit, split.Append(nil))
-			s.proposer.addControlInput(inputCheckpoint, 0)
-		}
-	})
-}
-
-// logPreparedSplit logs the split that waited for a checkpoint, if there is one.
-func (s *Server) logPreparedSplit() {
-	if s.splitInput != nil {
-		s.proposer.addEncodedInput(s.splitInput)
-		s.splitInput = nil
-	}
 }
 
 // deferWhileSplitting reports whether a split is being handed over, and if so runs task afterwards.
@@ -63,7 +42,11 @@ func (s *Server) handOverSplit() {
 	}
 	child := Child{Parent: s.id, Split: *s.shard.GetTakenSplit(), Directory: s.options.FS.PathJoin(s.directory, splitDirectoryName), Index: s.appliedIndex}
 	s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
-		s.exportCheckpoint(child.Directory, s.history.Export, func(_ replica.Checkpoint, err error) {
+		prepared := s.nextSplit.segmentCopy
+		exportHistory := func(state []byte, directory string) error {
+			return s.history.ExportWithCopy(state, directory, prepared)
+		}
+		s.exportCheckpoint(child.Directory, exportHistory, func(_ replica.Checkpoint, err error) {
 			if err != nil {
 				s.fail(fmt.Errorf("export the state of the new shard %d: %w", child.Child, err))
 				return
@@ -74,11 +57,12 @@ func (s *Server) handOverSplit() {
 }
 
 func (s *Server) finishSplit(childDirectory string) {
-	if err := s.options.FS.RemoveAll(childDirectory); err != nil {
+	if err := errors.Join(s.options.FS.RemoveAll(childDirectory), s.options.FS.RemoveAll(s.getSegmentCopyPath())); err != nil {
 		s.fail(err)
 		return
 	}
 	s.shard.FinishSplit()
+	s.nextSplit = splitPreparation{}
 	s.isSplitting, s.checkpoints.hasForeignRows = false, true
 	s.publishStats(0)
 	s.group.RequestCheckpoint()

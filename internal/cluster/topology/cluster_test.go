@@ -150,7 +150,7 @@ func (c *testCluster) startNode(id uint32) {
 				table.SetRecordedSlowNodes(state.ListSlowNodes())
 			}
 		},
-		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
+		PrepareSplit: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
 	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}

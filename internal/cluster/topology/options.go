@@ -45,8 +45,8 @@ type Options struct {
 	Incarnation uint64
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
-	// RequestCheckpoint asks the local replica of shard for a checkpoint.
-	RequestCheckpoint func(shard command.ShardID)
+	// PrepareSplit tells the local replica of shard that it is about to split. It then saves a checkpoint.
+	PrepareSplit func(shard command.ShardID)
 	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
 	ProposeSplit func(split Split, metadata []byte)
 	// OnChange is called with each State after the one that NewAgent reads, and the records that

@@ -18,6 +18,8 @@ const (
 	maxSplitBackoffShift = 4
 	// splitPrepareTickCount limits the wait for the checkpoint that precedes a split.
 	splitPrepareTickCount = 300
+	// splitFollowerTickCount is the time that the followers get to finish theirs. The child needs one of them to elect a leader.
+	splitFollowerTickCount = 3
 	// missedSplitTickCount is how long a child waits for a voter before it asks it to exist. It is below the
 	// time after which the child's leader replaces that voter.
 	missedSplitTickCount = 15
@@ -172,10 +174,12 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 	attempt := &local.split
 	if attempt.child != record.Child.Id {
 		*attempt = splitAttempt{child: record.Child.Id, preparedIndex: group.AppliedIndex, nextTick: r.agent.tick + splitPrepareTickCount}
-		r.agent.options.RequestCheckpoint(command.ShardID(record.Id))
+		r.agent.options.PrepareSplit(command.ShardID(record.Id))
 	}
-	isPrepared := attempt.count == 0 && group.CheckpointIndex >= attempt.preparedIndex
-	if group.State != replica.StateLeader || !isPrepared && r.agent.tick < attempt.nextTick {
+	if attempt.count == 0 && group.CheckpointIndex >= attempt.preparedIndex {
+		attempt.nextTick = min(attempt.nextTick, r.agent.tick+splitFollowerTickCount)
+	}
+	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick {
 		return
 	}
 	split, _ := r.agent.State().FindSplit()

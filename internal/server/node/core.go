@@ -120,7 +120,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
-		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
+		EncodeGenesis: encodeGenesis, PrepareSplit: c.prepareSplit, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		Incarnation: options.Incarnation, MeasureLoad: c.measureLoad,
 	})
@@ -314,9 +314,9 @@ func (c *Core) findMachine(id command.ShardID) *shardMachine {
 	return c.machines[id]
 }
 
-func (c *Core) requestCheckpoint(id command.ShardID) {
+func (c *Core) prepareSplit(id command.ShardID) {
 	if machine := c.findMachine(id); machine != nil {
-		machine.group.RequestCheckpoint()
+		machine.PrepareSplit(c.agent.State().SlotMapVersion + 1)
 	}
 }
 

@@ -121,20 +121,20 @@ func (l *Log) findRun(number uint64) *run {
 // encodedState, the last confirmed state or nil. All but the open segment are hard links. The error for a
 // missing or short file wraps platform.ErrCorrupt. It runs on any goroutine and blocks.
 func (l *Log) Export(encodedState []byte, outputDirectory string) error {
-	return l.exportState(encodedState, outputDirectory, false)
+	return l.exportState(encodedState, outputDirectory, l.copySegment)
 }
 
 // ExportForCopying is Export for files that are only read. The open segment is a hard link too, so it goes on
 // growing. Open ignores the pages beyond encodedState.
 func (l *Log) ExportForCopying(encodedState []byte, outputDirectory string) error {
-	return l.exportState(encodedState, outputDirectory, true)
+	return l.exportState(encodedState, outputDirectory, func(segment storedFile, output directory) error { return l.linkFile(segment.getName(), output) })
 }
 
-func (l *Log) exportState(encodedState []byte, outputDirectory string, linksOpenSegment bool) error {
+func (l *Log) exportState(encodedState []byte, outputDirectory string, exportOpenSegment func(storedFile, directory) error) error {
 	output := directory{l.directory.fs, outputDirectory}
 	err := output.create()
 	if err == nil && encodedState != nil {
-		err = l.exportFiles(encodedState, output, linksOpenSegment)
+		err = l.exportFiles(encodedState, output, exportOpenSegment)
 	}
 	if err = errors.Join(err, output.sync()); err != nil {
 		return fmt.Errorf("history %s: export to %s: %w", l.directory.path, outputDirectory, err)
@@ -142,7 +142,7 @@ func (l *Log) exportState(encodedState []byte, outputDirectory string, linksOpen
 	return nil
 }
 
-func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegment bool) error {
+func (l *Log) exportFiles(encodedState []byte, output directory, exportOpenSegment func(storedFile, directory) error) error {
 	exported, err := decodeState(encodedState)
 	if err != nil {
 		return err
@@ -153,8 +153,8 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 		return err
 	}
 	for _, file := range exported.listFiles(l.archiveProgress.getCounts()) {
-		if file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment && !linksOpenSegment {
-			err = l.copySegment(file, output)
+		if file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment {
+			err = exportOpenSegment(file, output)
 		} else {
 			err = l.linkFile(file.getName(), output)
 		}
@@ -166,6 +166,11 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 }
 
 func (l *Log) copySegment(segment storedFile, output directory) error {
+	return l.readSegment(segment, 0, func(source io.Reader) error { return output.writeFile(segment.getName(), source) })
+}
+
+// readSegment passes the pages of segment from offset on to consume.
+func (l *Log) readSegment(segment storedFile, offset int64, consume func(io.Reader) error) error {
 	source, err := l.directory.openFile(segment.getName())
 	if err != nil {
 		return err
@@ -176,7 +181,7 @@ func (l *Log) copySegment(segment storedFile, output directory) error {
 	if err := readExactly(source, make([]byte, 1), sizeBytes-1); err != nil {
 		return fmt.Errorf("%s: %w", segment.getName(), err)
 	}
-	return output.writeFile(segment.getName(), io.NewSectionReader(source, 0, sizeBytes))
+	return consume(io.NewSectionReader(source, offset, sizeBytes-offset))
 }
 
 func (l *Log) linkFile(name string, output directory) error {
