@@ -12,7 +12,8 @@ import (
 const (
 	// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
 	applyStallTimeout = 3 * time.Second
-	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished.
+	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished. One that has
+	// over maxFollowerLagEntryCount entries left does not wait.
 	replayTimeout = time.Second
 )
 
@@ -181,7 +182,7 @@ func (g *group) transferIfReplaying(elapsed time.Duration) {
 	}
 	if target == 0 {
 		l.replayAge = 0
-	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout {
+	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout || uint64(l.leadership) > g.getAppliedIndex()+maxFollowerLagEntryCount {
 		g.logger.Warn("leader is still replaying its log", "applied_index", g.getAppliedIndex(), "commit_index", g.hardState.commit)
 		l.replayAge = 0
 		g.startTransfer(target)

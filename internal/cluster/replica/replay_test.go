@@ -84,3 +84,19 @@ func TestReplayingLeaderTransfersOnlyToAFollowerThatHasFinished(t *testing.T) {
 		c.writeValues(1)
 	}
 }
+
+func TestLeaderWithALongReplayTransfersAtOnce(t *testing.T) {
+	c := newLongLogCluster(t)
+	c.writeValuesAtOnce(2*maxFollowerLagEntryCount, 10)
+	c.waitUntilReplicated(c.nodes...)
+	c.cutPower(c.nodes...)
+	c.nodes[0].applyDelay = time.Second
+	c.startNodes(c.nodes...)
+	for _, n := range c.nodes {
+		n.host.SetPlacement(testGroup, []platform.NodeID{1, 2, 3})
+	}
+	c.waitUntil("node 1 is elected", func() bool { return c.nodes[0].getStatus().State == StateLeader })
+	if stall := c.waitUntil("a replica serves", func() bool { return findLeader(c.nodes) != nil }); stall > replayTimeout/2 {
+		t.Errorf("a replica serves after %v, expected at most %v", stall, replayTimeout/2)
+	}
+}
