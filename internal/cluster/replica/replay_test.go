@@ -87,7 +87,7 @@ func TestReplayingLeaderTransfersOnlyToAFollowerThatHasFinished(t *testing.T) {
 
 func TestLeaderWithALongReplayTransfersAtOnce(t *testing.T) {
 	c := newLongLogCluster(t)
-	c.writeValuesAtOnce(2*maxFollowerLagEntryCount, 10)
+	c.writeValuesAtOnce(2*maxFollowerLagEntryCount, 4096)
 	c.waitUntilReplicated(c.nodes...)
 	c.cutPower(c.nodes...)
 	c.nodes[0].applyDelay = time.Second
