@@ -37,7 +37,7 @@ func decodeReport(frame []byte) (decoded report, isValid bool) {
 		decoded.delays[signal] = min(readDuration(), maxHoldTime)
 	}
 	decoded.stamp, decoded.echo, decoded.echoAge = readDuration(), readDuration(), readDuration()
-	return decoded, reader.Err() == nil && decoded.state < stateCount
+	return decoded, reader.Err() == nil && decoded.state <= StateProbation
 }
 
 // peer is a row of the Table. Times are those of Table.getTime.

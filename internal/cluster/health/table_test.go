@@ -193,7 +193,7 @@ func TestNoReportIsSentBeforeVersion5(t *testing.T) {
 
 func TestMalformedReportIsRefused(t *testing.T) {
 	valid := (&report{state: StateSlow, delays: Delays{1, 2, 3, 4}, stamp: time.Hour, echo: time.Minute, echoAge: time.Second}).append(nil)
-	frames := [][]byte{(&report{state: stateCount}).append(nil), (&report{echoAge: -1}).append(nil)}
+	frames := [][]byte{(&report{state: StateProbation + 1}).append(nil), (&report{echoAge: -1}).append(nil)}
 	for length := range valid {
 		frames = append(frames, valid[:length])
 	}

@@ -15,7 +15,6 @@ const (
 	StateSlow State = 1
 	// StateProbation is that of a node that has been normal for minHoldTime, but has relapsed before. It still counts as slow, unless it is needed.
 	StateProbation State = 2
-	stateCount           = 3
 )
 
 // Outlier is a delay of a node that is far above those of most of its peers.
