@@ -63,6 +63,9 @@ func (h *host) beginAction(kind workload.Kind, actor *player) *call {
 	started.lessees[0], started.receiver = actor, actor
 	actor.pendingCount++
 	h.builder.beginAction(h.session, actor.account)
+	if fraction := h.spec.Workload.Actions.RandomIDFraction; fraction > 0 && h.random.Float64() < fraction {
+		h.builder.setRandomRequestID()
+	}
 	h.builder.addLease(actor)
 	return started
 }

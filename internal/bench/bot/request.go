@@ -1,6 +1,9 @@
 package bot
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -74,6 +77,12 @@ func (b *requestBuilder) beginAction(session *meridianv1.Session, actor uint64) 
 	b.request.Body = &b.actionBody
 	b.action.Actor, b.action.Session = actor, session
 	b.action.RequestId, b.action.Leases = b.action.RequestId[:0], b.action.Leases[:0]
+}
+
+// setRandomRequestID gives the action a UUIDv4. It does not depend on the run's seed, or a second run would repeat it.
+func (b *requestBuilder) setRandomRequestID() {
+	requestID := binary.BigEndian.AppendUint64(b.action.RequestId[:0], rand.Uint64()&^0xF000|0x4000)
+	b.action.RequestId = binary.BigEndian.AppendUint64(requestID, rand.Uint64()>>2|1<<63)
 }
 
 // addLease names the lease of holder, if it has one.

@@ -49,7 +49,11 @@ func requireNoError(b *testing.B, err error) {
 }
 
 func startFixture(b *testing.B) *fixture {
-	f := &fixture{cluster: clustertest.Start(b, localcluster.Options{ShardCount: shardCount})}
+	return startFixtureWithOptions(b, localcluster.Options{ShardCount: shardCount})
+}
+
+func startFixtureWithOptions(b *testing.B, options localcluster.Options) *fixture {
+	f := &fixture{cluster: clustertest.Start(b, options)}
 	f.operator, f.service, f.instance = f.dialLedger(b, "operator"), f.dialLedger(b, "service"), f.dialLedger(b, "instance")
 	f.operatorCredentials, f.instanceCredentials = f.loadCredentials(b, "operator"), f.loadCredentials(b, "instance")
 	tlsConfig, err := f.operatorCredentials.NewTLSConfig()

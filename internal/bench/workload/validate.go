@@ -54,6 +54,7 @@ func (w *Workload) Prepare() error {
 	v.checkChoice("arrivals", cmp.Or(w.Arrivals, UniformArrivals), []string{PoissonArrivals, UniformArrivals})
 	checkRange(v, "window", w.Window, time.Second, 24*time.Hour)
 	checkRange(v, "latency_limit", w.LatencyLimit, time.Millisecond, time.Hour)
+	checkRange(v, "actions.random_id_fraction", w.Actions.RandomIDFraction, 0, 1)
 	checkRange(v, "rejection_limit", w.RejectionLimit, 0, 1)
 	checkRange(v, "cluster.nodes", w.Cluster.Nodes, 3, 1000)
 	checkRange(v, "cluster.shards", w.Cluster.Shards, 1, 16384)

@@ -125,6 +125,8 @@ type Phase struct {
 type ActionParameters struct {
 	// Preconditions makes trades and claims carry the preconditions of client.NewTrade and client.NewClaim.
 	Preconditions bool `yaml:"preconditions"`
+	// RandomIDFraction of the actions have a UUIDv4 as their request ID, and the others a UUIDv7.
+	RandomIDFraction float64 `yaml:"random_id_fraction"`
 
 	Amount Distribution `yaml:"amount"`
 	Loot   struct {

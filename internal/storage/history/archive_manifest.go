@@ -121,8 +121,8 @@ func (l *Log) ProposeArchiveManifest() (proposal ArchiveManifest, isNew bool) {
 }
 
 // MergeArchiveManifest applies the proposal of any replica, and reports damage if this one lacks a segment beyond the
-// result. It returns true if the deletions of several segments now wait for a state with that result. A single one
-// is left to the next periodic checkpoint, or each segment would cost a checkpoint on all replicas at once.
+// result. It returns true if the deletions of runs or of several segments now wait for a state with that result. A single
+// segment is left to the next periodic checkpoint, or each segment would cost a checkpoint on all replicas at once.
 func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
 	previous := l.getArchiveManifest()
 	merged := previous.merge(proposal, l.tail.pageNumber)
@@ -131,7 +131,8 @@ func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bo
 		l.reportDamage(fmt.Errorf("history %s: %w", l.directory.path, err))
 	}
 	confirmedCount := l.getDroppableCount(l.archiveProgress.redundantPageCount.Load())
-	return merged.redundantPageCount != previous.redundantPageCount && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
+	hasDueIndexes := merged.getCatalogedPageCount() > previous.getCatalogedPageCount() && l.getFirstLocalPage() > l.archiveProgress.catalogedPageCount.Load()
+	return hasDueIndexes || merged.redundantPageCount != previous.redundantPageCount && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
 }
 
 func (l *Log) setArchiveManifest(manifest ArchiveManifest) {

@@ -23,7 +23,7 @@ const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey
 
 // StartBucket runs SeaweedFS's weed executable on loopback until the test ends, and returns the URL of an empty bucket.
 // It puts the credentials in the environment.
-func StartBucket(t *testing.T) string {
+func StartBucket(t testing.TB) string {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
