@@ -64,6 +64,7 @@ type exchange struct {
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
+	answerCount         uint8
 	isLingering         bool
 	isFlushDue          bool
 	isInputEnded        bool
@@ -208,7 +209,14 @@ func (e *exchange) finishRequest(token uint64, response []byte, isAnswered bool)
 		e.traceResult(request.traceKey)
 	}
 	e.appendResponse(request.tag, response)
+	e.sampleAnswerAge(&e.batches.elements[request.batchIndex].value)
 	e.releaseBatch(request.batchIndex)
+}
+
+func (e *exchange) sampleAnswerAge(batch *pendingBatch) {
+	if e.answerCount++; e.answerCount%ageSampleInterval == 0 && !batch.isDeferred {
+		e.gateway.messageRate.earlyWrite.addSample(max(0, e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime))
+	}
 }
 
 func (e *exchange) appendResponse(tag uint64, response []byte) {
@@ -264,7 +272,8 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 		e.requestFlush()
 	case len(e.output) > 0 && !e.isLingering && !e.isFlushDue:
 		e.isLingering = true
-		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime()-arrivalTime, e.gateway.messageRate.shouldLinger.Load()))
+		rate := &e.gateway.messageRate
+		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime()-arrivalTime, rate.earlyWrite.getAge(), rate.shouldLinger.Load()))
 	}
 }
 

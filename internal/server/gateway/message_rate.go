@@ -17,7 +17,9 @@ const (
 	maxRoutedNodeCount = 64
 	// Answers linger from lingerRequestFactor times that rate of requests. One busy node makes all clients send whole batches,
 	// and the other nodes would then write most answers singly.
-	lingerRequestFactor     = 1.2
+	lingerRequestFactor = 1.2
+	// A batch gets an early write while earlyWriteBatchFactor times the rate of request batches is within the limit.
+	earlyWriteBatchFactor   = 3
 	requestRateTimeConstant = 200 * time.Millisecond
 	// burstAllowance is the excess that is tolerated, as time at the limit. A stall is followed by such a burst.
 	burstAllowance     = 100 * time.Millisecond
@@ -40,13 +42,14 @@ type messageRate struct {
 	getLimit             func() float64
 	isBusy, shouldLinger atomic.Bool
 	nextUpdateTime       atomic.Int64
+	earlyWrite           earlyWritePlanner
 
 	mutex sync.Mutex
 	// updateTime is when the counters had these values.
 	updateTime                                          time.Duration
 	requestCount, requestBatchCount, responseBatchCount int64
-	// requestsPerSecond is a moving average.
-	requestsPerSecond float64
+	// requestsPerSecond and requestBatchesPerSecond are moving averages.
+	requestsPerSecond, requestBatchesPerSecond float64
 	// excess is the number of batches above the limit. While it was not 0, the totals arrived.
 	excess, batchTotal, requestTotal float64
 }
@@ -64,7 +67,10 @@ func (r *messageRate) update(now time.Duration, counters *counters) {
 	requests, seconds := float64(requestCount-r.requestCount), (now - r.updateTime).Seconds()
 	limit := r.getLimit()
 	r.addInterval(float64(batchCount), requests, seconds, limit)
-	r.requestsPerSecond += (requests/seconds - r.requestsPerSecond) * min(1, seconds/requestRateTimeConstant.Seconds())
+	weight := min(1, seconds/requestRateTimeConstant.Seconds())
+	r.requestsPerSecond += (requests/seconds - r.requestsPerSecond) * weight
+	r.requestBatchesPerSecond += (float64(requestBatchCount-r.requestBatchCount)/seconds - r.requestBatchesPerSecond) * weight
+	r.earlyWrite.update(earlyWriteBatchFactor*r.requestBatchesPerSecond <= limit)
 	r.shouldLinger.Store(r.isBusy.Load() || r.requestsPerSecond > lingerRequestFactor*limit)
 	r.updateTime, r.requestCount, r.requestBatchCount, r.responseBatchCount = now, requestCount, requestBatchCount, responseBatchCount
 	if r.isBusy.Load() {
