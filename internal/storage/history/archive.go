@@ -80,7 +80,8 @@ type Archive struct {
 	// MaxConcurrentCallCount is the number of calls of Store that one query, or one step of Advance, makes at a time.
 	// With 0 they run one after another on the caller's goroutine.
 	MaxConcurrentCallCount int
-	// RunNodeBytes and RunPartBytes, if they are not 0, replace the sizes of new archived runs' nodes and objects, for tests.
+	// RunNodeBytes and RunPartBytes, if they are not 0, replace the sizes of new archived runs' nodes and objects, for tests. The
+	// only other size of a node is 1 KiB.
 	RunNodeBytes, RunPartBytes int
 
 	// logs is the set of open logs.
@@ -185,7 +186,7 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	if err := l.repairReceipts(); err != nil {
 		return false, err
 	}
-	for _, step := range []func() (bool, error){l.storeMissingObject, l.archiveSegments, l.advanceIndex, l.dropSegments, l.dropIndex, l.fetchDroppedFiles} {
+	for _, step := range []func() (bool, error){l.storeMissingObject, l.archiveSegments, l.advanceIndex, l.dropSegments, l.dropIndex, l.copyFilters, l.fetchDroppedFiles} {
 		isAdvanced, err := step()
 		if hasAdvanced = hasAdvanced || isAdvanced; err != nil {
 			return hasAdvanced, err

@@ -107,8 +107,9 @@ func TestFileCountStaysLevelAndAllRecordsStayReadable(t *testing.T) {
 			}
 			for _, f := range replicas {
 				runs, segmentCount := f.log.getArchiveManifest().runs, f.log.confirmedSegmentCount.Load()
-				if names := f.listFileNames(); len(names) > maxFileCount || segmentCount < 3*maxFileCount || len(runs) > 2*mergeWidth {
-					t.Errorf("%d segments have %d archived runs and the files %v, expected at most %d and %d", segmentCount, len(runs), names, 2*mergeWidth, maxFileCount)
+				// Each archived run has a copy of its filter.
+				if names := f.listFileNames(); len(names) > maxFileCount+len(runs) || segmentCount < 3*maxFileCount || len(runs) > 2*mergeWidth {
+					t.Errorf("%d segments have %d archived runs and the files %v, expected at most %d and %d", segmentCount, len(runs), names, 2*mergeWidth, maxFileCount+len(runs))
 				}
 				f.assertLog(f.log, f.records, 20)
 				requireNoError(t, errors.Join(f.log.Export(f.state, "export"), f.log.VerifyExport(f.state, "export")))
@@ -330,5 +331,27 @@ func TestManifestTakesOnlyRunsThatKeepItContiguous(t *testing.T) {
 	}
 	if makeManifest(original...).acceptsRun(makeManifest(10, 20).runs[0]) {
 		t.Error("a run replaces one of the same pages, so a delayed proposal could bring back a damaged one")
+	}
+}
+
+func TestIndexIsDeletedOnlyOnceAConfirmedStateAllowsIt(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+	f := replicas[0]
+	f.log.SetLeader(false)
+	replicas.grow(1, 1000)
+	f.log.SetLeader(true)
+	requireNoError(t, f.advanceArchiveUntilIdle())
+	if proposal, _ := f.log.ProposeArchiveManifest(); !f.log.MergeArchiveManifest(proposal) {
+		t.Fatalf("proposal %+v needs no checkpoint, expected one for the deletions that wait", proposal)
+	}
+	for _, isConfirmed := range []bool{false, true} {
+		if isConfirmed {
+			f.saveCheckpoint()
+		}
+		requireNoError(t, f.advanceArchiveUntilIdle())
+		hasReceipt, hasFirstRun := slices.Contains(f.listFileNames(), makeReceiptName(0)), f.log.version.firstLocalAddress == 0
+		if hasReceipt == isConfirmed || hasFirstRun == isConfirmed {
+			t.Fatalf("isConfirmed is %t, and the log has receipt 0: %t, and its first run: %t, expected both only without the checkpoint", isConfirmed, hasReceipt, hasFirstRun)
+		}
 	}
 }

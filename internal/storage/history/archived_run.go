@@ -11,7 +11,7 @@ import (
 
 // archivedRun is the ArchiveManifest's description of a run in the archive. It is immutable.
 //
-// The run has the nodes of a local one, but larger, since a read costs a round trip. They are stored in objects of partBytes
+// The run has the nodes of a local one, but of cachedBlockBytes, since a read costs a round trip. They are stored in objects of partBytes
 // each. Its summary is here, so opening it reads nothing. It starts and ends at the start of a page.
 type archivedRun struct {
 	runSummary
@@ -35,7 +35,7 @@ func (a *archivedRun) appendTo(buffer []byte) []byte {
 func readArchivedRun(reader *codec.Reader) *archivedRun {
 	a := &archivedRun{id: [2]uint64{reader.Fixed64(), reader.Fixed64()}, firstAddress: recordAddress(reader.Uint()), nodeBytes: reader.Uint(), partBytes: reader.Uint()}
 	if a.decode(slices.Clone(reader.Bytes()), a.id[0]) != nil || a.firstAddress >= a.endAddress ||
-		a.nodeBytes < nodeBytes || cachedBlockBytes%a.nodeBytes != 0 || a.partBytes == 0 {
+		a.nodeBytes != nodeBytes && a.nodeBytes != cachedBlockBytes || a.partBytes == 0 {
 		reader.Fail()
 	}
 	return a
@@ -48,6 +48,11 @@ func (l *Log) openArchivedRun(described *archivedRun) *run {
 		runSummary: described.runSummary, number: described.id[0], nodeBytes: int(described.nodeBytes),
 		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix}, cache: l.cache, cacheID: described.id[0] | 1<<63,
 	}
+}
+
+// getPartNodeCount returns the number of nodes in one sequential read of an archived run.
+func (r *run) getPartNodeCount() uint32 {
+	return uint32(max(1, r.objects.partBytes/r.objects.nodeBytes))
 }
 
 // runObjects holds the nodes of an archived run. Its methods block, and need an archive.

@@ -49,11 +49,6 @@ func (v *View) readArchive(count int, read func(index int, mode readMode) error)
 
 // readPostings returns up to maxCount postings of an archived run, from the first that is not before from, up to maxKey.
 func (r *run) readPostings(index Index, from posting, maxKey uint64, maxCount int, mode readMode) (postings []posting, err error) {
-	if index == indexRequest {
-		if isPossible, err := r.mayContainRequest(from.key, mode); !isPossible || err != nil {
-			return nil, err
-		}
-	}
 	searched := &r.trees[index]
 	if searched.firstNode >= searched.endNode {
 		return nil, nil
@@ -85,6 +80,8 @@ type archivedSearch struct {
 	run      *run
 	from     posting
 	postings []posting
+	// needsFilter is true for an unordered request key that no local copy of the run's filter has passed.
+	needsFilter bool
 }
 
 // appendArchivedSearches appends a search for each archived run, the newest first, that may have an address of from.key up to
@@ -95,8 +92,15 @@ func (v *View) appendArchivedSearches(searches []archivedSearch, index Index, fr
 	}
 	from.address = min(from.address, v.version.firstLocalAddress-1)
 	for _, searched := range slices.Backward(v.version.archived) {
-		if searched.maxTimestamp >= minTimestamp && searched.objects.firstAddress <= from.address && searched.mayContain(index, from.key, from.key) {
-			searches = append(searches, archivedSearch{run: searched, from: from})
+		if searched.maxTimestamp < minTimestamp || searched.objects.firstAddress > from.address || !searched.mayContain(index, from.key, from.key) {
+			continue
+		}
+		isPossible, isChecked := true, true
+		if index == indexRequest && from.key >= unorderedRequestBit {
+			isPossible, isChecked = v.version.checkFilterCopy(searched, from.key, readBlocking)
+		}
+		if isPossible {
+			searches = append(searches, archivedSearch{run: searched, from: from, needsFilter: !isChecked})
 		}
 	}
 	return searches
@@ -106,6 +110,11 @@ func (v *View) appendArchivedSearches(searches []archivedSearch, index Index, fr
 func (v *View) readBatches(index Index, searches []archivedSearch) error {
 	return v.readArchive(len(searches), func(position int, mode readMode) (err error) {
 		search := &searches[position]
+		if search.needsFilter {
+			if isPossible, err := search.run.mayContainUnordered(search.from.key, mode); !isPossible || err != nil {
+				return err
+			}
+		}
 		search.postings, err = search.run.readPostings(index, search.from, search.from.key, archivedBatchLength, mode)
 		return err
 	})

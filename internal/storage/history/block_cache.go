@@ -57,16 +57,37 @@ func (c blockCache) findBlock(key blockKey) []byte {
 	return nil
 }
 
+// hasFreeWay reports whether addBlock would evict nothing.
+func (c blockCache) hasFreeWay(key blockKey) bool {
+	set, _ := c.findSet(key)
+	return set.findFreeWay() >= 0
+}
+
+func (s *blockSet) findFreeWay() int {
+	for way := range s.blocks {
+		if s.blocks[way].Load() == nil {
+			return way
+		}
+	}
+	return -1
+}
+
+// chooseWay returns a free way, or else the next whose block was not used since the hand last passed it.
+func (s *blockSet) chooseWay() int {
+	way := s.findFreeWay()
+	for step := 0; way < 0; step++ {
+		candidate := int(s.hand.Add(1) % blockCacheWays)
+		if block := s.blocks[candidate].Load(); block == nil || !block.isUsed.Swap(false) || step == blockCacheWays {
+			way = candidate
+		}
+	}
+	return way
+}
+
 // addBlock keeps data, which nobody changes afterwards.
 func (c blockCache) addBlock(key blockKey, data []byte) {
 	set, tag := c.findSet(key)
-	way := set.hand.Add(1) % blockCacheWays
-	for range blockCacheWays {
-		if block := set.blocks[way].Load(); block == nil || !block.isUsed.Swap(false) {
-			break
-		}
-		way = set.hand.Add(1) % blockCacheWays
-	}
+	way := set.chooseWay()
 	set.blocks[way].Store(&cachedBlock{key: key, data: data})
 	set.tags[way].Store(tag)
 }

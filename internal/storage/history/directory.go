@@ -18,6 +18,7 @@ const (
 	segmentSuffix = ".segment"
 	runSuffix     = ".run"
 	receiptSuffix = ".receipt"
+	filterSuffix  = ".filter"
 	// partialSuffix marks a receipt that is being written.
 	partialSuffix = ".partial"
 	// dropMarkerSuffix marks an empty file of the third release, whose number is how many segments the log took for deleted.

@@ -36,7 +36,8 @@ type indexArchiver struct {
 	damaged      *archivedRun
 	verification runVerification
 	// fetch is the merge of fetchIndex, or nil.
-	fetch *merge
+	fetch       *merge
+	filterFetch *filterFetch
 }
 
 // indexJob writes one archived run.
@@ -210,4 +211,5 @@ func (l *Log) getIndexUrgency(job *indexJob) (urgency int) {
 func (l *Log) releaseIndexJobs() {
 	l.removeIndexJobs(func(*indexJob) bool { return true })
 	l.abandonIndexFetch()
+	_ = l.abandonFilterFetch() // The next Open deletes the file.
 }

@@ -56,7 +56,7 @@ func (l *Log) verifyArchivedPart(verified *run) error {
 	if verification.current != verified.objects.archivedRun {
 		verification.current, verification.nodeCount = verified.objects.archivedRun, 0
 	}
-	nodeCount := min(verified.getNodeCount()-verification.nodeCount, uint32(max(1, int(verified.objects.partBytes)/verified.nodeBytes)))
+	nodeCount := min(verified.getNodeCount()-verification.nodeCount, verified.getPartNodeCount())
 	if err := verified.readNodes(make([]byte, int(nodeCount)*verified.nodeBytes), verification.nodeCount); err != nil {
 		return fmt.Errorf("verify an archived run before the deletion of the local ones: %w", err)
 	}

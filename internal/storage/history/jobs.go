@@ -120,5 +120,5 @@ func (l *Log) releaseFiles() {
 		defer l.archiveProgress.mutex.Unlock()
 	}
 	l.segments.closeFiles(true)
-	l.updateVersion(func(next *version) { next.runs, next.memtables = nil, nil })
+	l.updateVersion(func(next *version) { next.runs, next.filterCopies, next.memtables = nil, nil, nil })
 }

@@ -159,7 +159,7 @@ func (l *Log) restoreState(opened state) error {
 	}
 	var indexedAddress recordAddress
 	for _, number := range opened.runNumbers {
-		listed, err := l.openRun(number)
+		listed, err := l.openRunFile(makeRunName(number), number)
 		if err != nil {
 			return fmt.Errorf("%s: %w", makeRunName(number), err)
 		}
@@ -195,6 +195,7 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 		switch number, suffix := parseFileName(name); {
 		case suffix == "" || suffix == dropMarkerSuffix && isInherited || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < opened.getSegmentCount():
+		case suffix == filterSuffix && l.openFilterCopy(number):
 		case suffix == receiptSuffix && number >= counts.firstReceipt && number < opened.getSealedCount():
 		default:
 			if err := l.directory.fs.Remove(l.directory.getPath(name)); err != nil {
@@ -205,8 +206,8 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 	return nil
 }
 
-func (l *Log) openRun(number uint64) (*run, error) {
-	file, err := l.directory.openFile(makeRunName(number))
+func (l *Log) openRunFile(name string, number uint64) (*run, error) {
+	file, err := l.directory.openFile(name)
 	if err != nil {
 		return nil, err
 	}

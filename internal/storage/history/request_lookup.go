@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -117,7 +118,13 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 		return isPossible
 	}
 	for _, searched := range current.archived {
-		if searched.objects.firstAddress < current.firstLocalAddress && mayContain(searched) {
+		if searched.objects.firstAddress >= current.firstLocalAddress || !searched.mayContain(indexRequest, key, key) {
+			continue
+		}
+		if key < unorderedRequestBit {
+			return nil, false
+		}
+		if isPossible, _ := cmp.Or(current.findFilterCopy(searched), searched).mayContainUnordered(key, readCached); isPossible {
 			return nil, false
 		}
 	}

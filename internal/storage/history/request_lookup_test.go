@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -113,4 +114,74 @@ func TestFiltersInMemoryPassNewRandomIDsAndNoUsedOne(t *testing.T) {
 			t.Fatalf("the ID of %v passes as new", record)
 		}
 	}
+}
+
+// newRandomIDLog returns a log with only random request IDs, most of which are in archived runs of the default node size.
+func newRandomIDLog(t *testing.T, store *memoryStore) (replicaSet, *fixture) {
+	replicas := newReplicaSet(t, store, 64<<10)
+	f := replicas[0]
+	f.options.Archive.RunNodeBytes, f.options.Archive.RunPartBytes = 0, cachedBlockBytes
+	for _, recordCount := range []int{30_000, 4000, 4000} {
+		for range recordCount {
+			record, requestID := f.makeRecord(), f.makeRandomRequestID()
+			record.RequestId = requestID[:]
+			f.records = append(f.records, record)
+			f.log.Append(record)
+		}
+		requireNoError(t, replicas.drainArchives())
+	}
+	return replicas, f
+}
+
+// countArchiveDependentIDs returns how many of count new random IDs cannot be looked up without the archive.
+func (f *fixture) countArchiveDependentIDs(count int) (dependentCount int) {
+	view := f.log.NewView()
+	defer view.Close()
+	view.IsLocalOnly = true
+	for range count {
+		if _, err := view.FindRequest(1, f.makeRandomRequestID()); errors.Is(err, ErrArchiveReadNeeded) {
+			dependentCount++
+		} else {
+			requireNoError(f.t, err)
+		}
+	}
+	return dependentCount
+}
+
+func TestCopiesOfFiltersKeepNewRandomIDsFromTheArchive(t *testing.T) {
+	const sampleCount, maxDependentCount = 2000, 20
+	replicas, f := newRandomIDLog(t, newMemoryStore())
+	f.options.Cache = NewCache(1)
+	replicas.restart(f)
+	copies := f.log.version.filterCopies
+	if count := f.countArchiveDependentIDs(sampleCount); count > maxDependentCount || len(copies) < 2 {
+		t.Fatalf("%d IDs need the archive with %d copies, expected at most %d", count, len(copies), maxDependentCount)
+	}
+	assertAllRequests(t, f.log, f.records[:10_000])
+
+	for _, copied := range copies {
+		for node := range copied.getFilterNodeCount() {
+			requireNoError(t, f.node.Disk().FlipBit("history/"+makeFilterName(copied.number), int64(node)*nodeBytes+100))
+		}
+	}
+	f.options.Cache = NewCache(1)
+	replicas.restart(f)
+	if count := f.countArchiveDependentIDs(sampleCount); count != sampleCount {
+		t.Fatalf("%d IDs need the archive with damaged copies, expected all %d", count, sampleCount)
+	}
+	assertAllRequests(t, f.log, f.records[:2000])
+	requireNoError(t, replicas.drainArchives())
+	if count := f.countArchiveDependentIDs(sampleCount); count > maxDependentCount {
+		t.Errorf("%d IDs need the archive after a new fetch, expected at most %d", count, maxDependentCount)
+	}
+}
+
+func TestFiltersAreNotCopiedToAFullDisk(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+	f := replicas[0]
+	f.node.Disk().LimitSpace("history", minFreeBytesAfterFetch)
+	if replicas.grow(4, 300); len(f.log.version.filterCopies) > 0 || f.log.version.firstLocalAddress == 0 {
+		t.Fatalf("the log has the files %v, expected dropped runs and no copy of a filter", f.listFileNames())
+	}
+	assertAllRequests(t, f.log, f.records)
 }

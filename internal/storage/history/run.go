@@ -38,6 +38,8 @@ type run struct {
 	cache   *Cache
 	// cacheID is unique among the runs that share the cache.
 	cacheID uint64
+	// isDamaged is true after a failed read of a copy of a filter.
+	isDamaged atomic.Bool
 	// referenceCount counts the versions that list the run.
 	referenceCount atomic.Int32
 

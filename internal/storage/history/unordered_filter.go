@@ -14,6 +14,9 @@ const (
 	filterLineBytes = 64
 	// filterKeysPerLine gives each key 16 bits, and makes about 1 in 1,100 lookups a false positive.
 	filterKeysPerLine = 32
+	// One in filterAdmissionDivisor misses of a full cache loads a block, and the others read one node. Filters that are much
+	// larger than the cache would otherwise cost a block for each lookup.
+	filterAdmissionDivisor = 16
 )
 
 // errNotCached is the error of a read with readCached that needs the disk or the archive.
@@ -55,17 +58,35 @@ func (r *run) mayContainUnordered(key uint64, mode readMode) (bool, error) {
 		return true, nil
 	}
 	node, offset := r.locateFilterLine(key, filter.endNode-filter.firstNode)
-	blockKey, nodeCount := r.locateFilterBlock(node)
-	block, err := r.readCachedBlock(blockKey, nodeCount, mode)
+	hash := mixKey(key)
+	data, err := r.readFilterNode(node, mode, hash%filterAdmissionDivisor == 0)
 	if err != nil {
 		return true, err
 	}
-	line, hash := block[int(filter.firstNode+node-blockKey.firstNode)*r.nodeBytes+offset:][:filterLineBytes], mixKey(key)
+	line := data[offset:][:filterLineBytes]
 	var missingBits uint64
 	for offset := 0; offset < filterLineBytes; offset += 8 {
 		missingBits |= getFilterBit(hash, offset) &^ binary.LittleEndian.Uint64(line[offset:])
 	}
 	return missingBits == 0, nil
+}
+
+// readFilterNode returns the filter's node. If a local run's block would evict another, it is read only with mayEvict.
+func (r *run) readFilterNode(node uint32, mode readMode, mayEvict bool) (data []byte, err error) {
+	key, nodeCount := r.locateFilterBlock(node)
+	number := r.trees[indexRequestFilter].firstNode + node
+	block, err := r.readCachedBlock(key, nodeCount, readCached)
+	if err != nil && mode == readBlocking {
+		if r.objects == nil && !mayEvict && !r.cache.blocks.hasFreeWay(key) {
+			data = make([]byte, nodeBytes)
+			return data, r.readNodes(data, number)
+		}
+		block, err = r.readCachedBlock(key, nodeCount, readBlocking)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return block[int(number-key.firstNode)*r.nodeBytes:], nil
 }
 
 // mayContainRequest reports whether the run may have the request key.

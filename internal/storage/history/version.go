@@ -12,8 +12,10 @@ type version struct {
 	archived          []*run
 	firstLocalAddress recordAddress
 	runs              []*run
-	memtables         []*memtable
-	referenceCount    atomic.Int32
+	// filterCopies has the local copies of the filters of archived, in no order.
+	filterCopies   []*run
+	memtables      []*memtable
+	referenceCount atomic.Int32
 	// maxRequestTime is the highest time of a UUIDv7 in any run, in milliseconds.
 	maxRequestTime int64
 	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
@@ -45,9 +47,12 @@ func (l *Log) acquireVersion() *version {
 func (l *Log) updateVersion(change func(next *version)) {
 	l.mutex.Lock()
 	previous := l.version
-	next := &version{archived: previous.archived, firstLocalAddress: previous.firstLocalAddress, runs: slices.Clone(previous.runs), memtables: slices.Clone(previous.memtables)}
+	next := &version{
+		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress,
+		runs: slices.Clone(previous.runs), filterCopies: slices.Clone(previous.filterCopies), memtables: slices.Clone(previous.memtables),
+	}
 	change(next)
-	for _, listed := range next.runs {
+	for _, listed := range slices.Concat(next.runs, next.filterCopies) {
 		listed.referenceCount.Add(1)
 	}
 	for _, listed := range next.memtables {
@@ -65,7 +70,7 @@ func (l *Log) releaseVersion(released *version) {
 	if released.referenceCount.Add(-1) > 0 {
 		return
 	}
-	for _, listed := range released.runs {
+	for _, listed := range slices.Concat(released.runs, released.filterCopies) {
 		if listed.referenceCount.Add(-1) == 0 {
 			// Closing an unlinked file frees its blocks, which is too slow for the apply queue.
 			l.runtime.RunInBackground(func() {

@@ -683,3 +683,24 @@
   file: internal/cluster/replica/loop.go
   original: "g.resolveChallenge()"
   mutated: ""
+- name: lookup-hides-later-records
+  expected_violation: "two results"
+  target: ledger
+  file: internal/storage/history/request_lookup.go
+  original: "= true, known.endAddress"
+  mutated: "= true, known.endAddress<<20"
+- name: screen-ignores-archived-runs
+  test: TestLoggedLookupGivesTheResultOfAFullSearchWithoutTheArchive
+  file: internal/storage/history/request_lookup.go
+  original: "if searched.objects.firstAddress >= current.firstLocalAddress || "
+  mutated: "if true || "
+- name: drop-index-without-verification
+  test: TestLocalIndexStaysUntilItsArchivedRunIsReadBackOrReplaced
+  file: internal/storage/history/index_drop.go
+  original: "verification.nodeCount); err != nil {"
+  mutated: "verification.nodeCount); false {"
+- name: drop-index-before-its-checkpoint
+  test: TestIndexIsDeletedOnlyOnceAConfirmedStateAllowsIt
+  file: internal/storage/history/index_drop.go
+  original: "progress.catalogedPageCount.Load()"
+  mutated: "l.getArchiveManifest().getCatalogedPageCount()"
