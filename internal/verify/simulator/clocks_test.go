@@ -22,7 +22,7 @@ func TestWrongClockBesideAnAbsentNodeNeedsTheOperator(t *testing.T) {
 	}
 	s.waitUntil("the cluster is healthy after its start", s.isHealthy)
 	l.startClients()
-	join := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: newLocation("absent"), JoinKey: 1}}}
+	join := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: l.drawLocation("absent"), JoinKey: 1}}}
 	l.gateways[1].getAgent().SendRequest(0, join, time.Second, func(_ *meridianv1.TopologyResponse, err error) { requireNoError(t, err) })
 	s.RunUntil(s.hasFailed, 2*time.Second)
 	s.nodes[2].setClockOffset(-maxJumpOffset)

@@ -56,6 +56,9 @@ type ledgerSystem struct {
 	// runningScanCount counts the audits and feed reads in progress.
 	runningScanCount int
 	times            timeObserver
+	placement        placementConditions
+	// countedChanges holds the changes of the placement that are in the counts.
+	countedChanges map[string]bool
 }
 
 // gateway is the way into one process of a node.
@@ -79,6 +82,7 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		},
 		digests:           newDigestObserver(),
 		times:             timeObserver{exactProcesses: map[*environment.Process]bool{}},
+		countedChanges:    map[string]bool{},
 		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
@@ -86,9 +90,10 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		ClusterId: "simulation", ReplicaCount: uint32(s.replicaCount), InitialNodeCount: uint32(len(s.nodes)),
 		InitialShardCount: drawElement[uint32](s.random, 1, 2, 2, 3, 3, 4),
 	}
+	l.drawPlacementConditions()
 	var locations []*meridianv1.NodeLocation
 	for _, n := range s.nodes {
-		locations = append(locations, newLocation(fmt.Sprint(n.ID())))
+		locations = append(locations, l.drawLocation(fmt.Sprint(n.ID())))
 	}
 	initial, err := topology.NewInitialState(settings, locations, nil)
 	for _, n := range s.nodes {
@@ -132,6 +137,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
 		RoundTuning: round.Tuning{IsAlwaysLoaded: drawElement(l.random, true, false), LoadedInterval: drawElement(l.random, time.Millisecond, round.MaxInterval)},
+		MeasureLoad: func(report *meridianv1.NodeReport) { l.amplifyLoad(n, report) }, OnTopologyChange: l.countPlacementChanges,
 		LogMirror:   n.checker.Mirror,
 		WrapNetwork: func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine {
@@ -174,6 +180,9 @@ func (l *ledgerSystem) startClients() {
 	l.clients.Start()
 	l.times.outageEndTime = l.Now() + maxReadingDelay + clusterclock.SampleLifetime
 	l.scheduleClockOperator()
+	if l.placement.changesPolicy {
+		l.schedulePolicyChange()
+	}
 	if l.DrawChance(0.3) {
 		l.repeatUntilVerification(l.readFeed)
 	}
@@ -256,7 +265,7 @@ func (l *ledgerSystem) changeMembership() {
 		request.Body = &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: shard.Id, LastSlot: shard.LastSlot}}
 	case choice == 5 && len(state.Nodes) < maxNodeCount:
 		key := l.random.Uint64() | 1
-		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: newLocation(fmt.Sprintf("%x", key)), JoinKey: key}}
+		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: l.drawLocation(fmt.Sprintf("%x", key)), JoinKey: key}}
 	default:
 		nodeState := drawElement(l.random, meridianv1.NodeState_NODE_STATE_DRAINING, meridianv1.NodeState_NODE_STATE_REMOVING, meridianv1.NodeState_NODE_STATE_ACTIVE)
 		request.Body = &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: drawElement(l.random, state.Nodes...).Id, State: nodeState}}

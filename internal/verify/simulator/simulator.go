@@ -93,6 +93,7 @@ type simulation struct {
 	durability        *durability.Checker
 	outputs           *durability.OutputChecker
 
+	hasEndedFaults   bool
 	counts           map[string]int
 	violation        error
 	awaitedViolation string
@@ -157,6 +158,7 @@ func (s *simulation) runPhases() {
 		return
 	}
 	injector.endFaults()
+	s.hasEndedFaults = true
 	if s.waitUntil("the cluster is healthy after the faults", s.isHealthy) {
 		s.system.verify()
 	}

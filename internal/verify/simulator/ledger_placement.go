@@ -1,0 +1,105 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	// loadFactor makes the few commands of the simulated clients count as a heavy load.
+	loadFactor = 300
+	// simulatedCoreCount is that of each node in a seed that follows the load.
+	simulatedCoreCount = 4
+	// busyCoresPeriod is how long a node keeps its drawn use of the cores.
+	busyCoresPeriod = 2 * time.Second
+)
+
+var siteNames = []string{"site-a", "site-b", "site-c"}
+
+// placementConditions says what a seed asks of the planner, beyond repairs.
+type placementConditions struct {
+	followsLoad, hasSites, changesPolicy bool
+	// busyCoresSeed selects each node's use of its cores, since simulated work takes no time.
+	busyCoresSeed uint64
+}
+
+func (l *ledgerSystem) drawPlacementConditions() {
+	l.placement = placementConditions{followsLoad: l.DrawChance(0.3), hasSites: l.DrawChance(0.2), busyCoresSeed: l.random.Uint64()}
+	if l.replicaCount == 3 && len(l.nodes) == 5 && l.DrawChance(0.7) {
+		l.growthCount = 2
+	}
+	l.placement.changesPolicy = l.placement.hasSites || l.growthCount > 0
+}
+
+// drawLocation is newLocation, with a random site in the seeds that have sites.
+func (l *ledgerSystem) drawLocation(name string) *meridianv1.NodeLocation {
+	location := newLocation(name)
+	if l.placement.hasSites {
+		location.Site = drawElement(l.random, siteNames...)
+	}
+	return location
+}
+
+// amplifyLoad scales the measured loads in the report of n, so that the planner moves and splits shards among the faults.
+// The slots of a split are the measured ones.
+func (l *ledgerSystem) amplifyLoad(n *node, report *meridianv1.NodeReport) {
+	if !l.placement.followsLoad || l.clients == nil || l.hasEndedFaults {
+		return
+	}
+	draw := (l.placement.busyCoresSeed + uint64(n.ID())<<32 + uint64(l.Now()/busyCoresPeriod)) * 0x9E3779B97F4A7C15 >> 56
+	report.Usage.CoreCount, report.Usage.BusyCores = simulatedCoreCount, simulatedCoreCount*float32(draw)/255
+	for _, replica := range report.Replicas {
+		if load := replica.Load; load != nil {
+			replica.Load = &meridianv1.ShardLoad{CommandRate: loadFactor * load.CommandRate, ReadRate: loadFactor * load.ReadRate, BusyFraction: 1}
+			if len(l.getTopology().Shards()) < maxShardCount {
+				replica.Load.Slots = load.Slots
+			}
+		}
+	}
+}
+
+// schedulePolicyChange does what `meridian placement` can, again and again until the faults end.
+func (l *ledgerSystem) schedulePolicyChange() {
+	l.Schedule(l.DrawDuration(200*time.Millisecond, 2*time.Second), func() {
+		if l.hasEndedFaults {
+			return
+		}
+		l.schedulePolicyChange()
+		agent := l.gateways[drawElement(l.random, l.nodes...).ID()].getAgent()
+		if agent == nil {
+			return
+		}
+		policy := &meridianv1.PlacementPolicy{
+			Version: agent.State().Policy.GetVersion(), Paused: l.DrawChance(0.1), ReplicaCount: uint32(l.replicaCount + l.growthCount*l.random.IntN(2)),
+		}
+		if l.placement.hasSites {
+			policy.LeaderSites = []string{drawElement(l.random, agent.State().Nodes...).Location.Site}
+		}
+		l.logger.Warn("change the placement policy", "policy", policy)
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_SetPolicy{SetPolicy: policy}}
+		agent.SendRequest(0, request, time.Second, func(*meridianv1.TopologyResponse, error) {})
+	})
+}
+
+// placementReasons maps a part of the description of a change to the name under which it is counted.
+var placementReasons = [][2]string{
+	{"of the one core", "split of a busy shard"}, {"a half of the shard", "split for balance"}, {"of its load", "move for load"},
+	{" leads", "leader moved to a site"}, {"a replica in site", "replica moved to a site"},
+	{"from 3 to 5 replicas", "growth to 5 replicas"}, {"from 5 to 3 replicas", "reduction to 3 replicas"},
+}
+
+// countPlacementChanges counts each change of changes once, whichever node learns of it first.
+func (l *ledgerSystem) countPlacementChanges(changes *meridianv1.Topology) {
+	for _, group := range changes.Groups {
+		description := group.LastChange.GetDescription()
+		index := slices.IndexFunc(placementReasons, func(reason [2]string) bool { return strings.Contains(description, reason[0]) })
+		if key := fmt.Sprint(group.Id, group.LastChange.GetTime()); index >= 0 && !l.countedChanges[key] {
+			l.countedChanges[key] = true
+			l.counts[placementReasons[index][1]]++
+		}
+	}
+}
