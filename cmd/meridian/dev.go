@@ -45,7 +45,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.NodeCount, "nodes", 0, "number of nodes (default --replicas)")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of shards (default --nodes)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of each shard: 3 or 5")
-	flags.IntVar(&options.FirstClientPort, "port", defaultDevPort, "client port of the first node, or 0 for any free ports")
+	flags.IntVar(&options.FirstClientPort, "port", defaultDevPort, "first of the consecutive ports, two for each node and those for clients first, or 0 for any free ports")
 	return command
 }
 

@@ -1170,7 +1170,9 @@ type ClusterSettings struct {
 	// Set if the initial shards start from a backup.
 	Restore *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Drawn at random when the first nodes form the cluster. Empty before that, and in a cluster of the first three releases.
-	FormationId   string `protobuf:"bytes,6,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
+	FormationId string `protobuf:"bytes,6,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
+	// The cluster is that of `meridian sandbox`: it has one node and one replica, and ends with its process.
+	Sandbox       bool `protobuf:"varint,20,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *ClusterSettings) GetFormationId() string {
 		return x.FormationId
 	}
 	return ""
+}
+
+func (x *ClusterSettings) GetSandbox() bool {
+	if x != nil {
+		return x.Sandbox
+	}
+	return false
 }
 
 type RestoreSource struct {
@@ -2783,7 +2792,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12/\n" +
 	"\x13configuration_index\x18\x03 \x01(\x04R\x12configurationIndex\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x10R\x04time\"\x8c\x02\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\"\xa6\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2791,7 +2800,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
 	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\x12!\n" +
-	"\fformation_id\x18\x06 \x01(\tR\vformationId\"\xe7\x01\n" +
+	"\fformation_id\x18\x06 \x01(\tR\vformationId\x12\x18\n" +
+	"\asandbox\x18\x14 \x01(\bR\asandbox\"\xe7\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +

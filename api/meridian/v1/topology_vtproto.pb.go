@@ -341,6 +341,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.InitialShardCount = m.InitialShardCount
 	r.Restore = m.Restore.CloneVT()
 	r.FormationId = m.FormationId
+	r.Sandbox = m.Sandbox
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1349,6 +1350,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		return false
 	}
 	if this.FormationId != that.FormationId {
+		return false
+	}
+	if this.Sandbox != that.Sandbox {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3200,6 +3204,18 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sandbox {
+		i--
+		if m.Sandbox {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.FormationId) > 0 {
 		i -= len(m.FormationId)
@@ -5077,6 +5093,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	l = len(m.FormationId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sandbox {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8342,6 +8361,26 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormationId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sandbox", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sandbox = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

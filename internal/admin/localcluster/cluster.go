@@ -44,7 +44,7 @@ type Options struct {
 	// MachineCount defaults to NodeCount, and RackCount to ReplicaCount. The node with index i declares
 	// machine i modulo MachineCount, and the machine with index j is in rack j modulo RackCount.
 	MachineCount, RackCount int
-	// FirstClientPort, if not 0, gives the nodes consecutive client ports instead of their stored or random ones.
+	// FirstClientPort, if not 0, gives the nodes consecutive client ports, and the next ones as peer ports, instead of their stored or random ones.
 	FirstClientPort int
 	// CPUs, if not empty, is the set of processors that all nodes share. It needs Linux.
 	CPUs []int
@@ -137,6 +137,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	for index := range c.layout.Nodes {
 		if c.options.FirstClientPort != 0 {
 			c.layout.Nodes[index].ClientAddress = formatLoopbackAddress(c.options.FirstClientPort + index)
+			c.layout.Nodes[index].PeerAddress = formatLoopbackAddress(c.options.FirstClientPort + len(c.layout.Nodes) + index)
 		}
 	}
 	if err := c.saveLayout(); err != nil {

@@ -17,11 +17,13 @@ import (
 type System struct {
 	startTime time.Duration
 	onFatal   func(error)
-	stopped   atomic.Bool
-	workers   workerPool
-	alarms    alarmPool
-	running   sync.WaitGroup
-	version   clusterversion.Gate
+	// wallOffset is added to the system clock.
+	wallOffset atomic.Int64
+	stopped    atomic.Bool
+	workers    workerPool
+	alarms     alarmPool
+	running    sync.WaitGroup
+	version    clusterversion.Gate
 
 	mutex  sync.Mutex
 	queues map[*systemQueue]struct{}
@@ -41,7 +43,10 @@ func NewSystem(onFatal func(error)) *System {
 func (s *System) ClusterVersion() *clusterversion.Gate { return &s.version }
 
 // WallTime implements Runtime.
-func (s *System) WallTime() int64 { return time.Now().UnixNano() }
+func (s *System) WallTime() int64 { return time.Now().UnixNano() + s.wallOffset.Load() }
+
+// AdvanceWallTime adds step to all later results of WallTime.
+func (s *System) AdvanceWallTime(step time.Duration) { s.wallOffset.Add(int64(step)) }
 
 // MonotonicTime implements Runtime.
 func (s *System) MonotonicTime() time.Duration { return monotonic.GetTime() - s.startTime }

@@ -160,6 +160,17 @@ func (c *Clock) WallTime() int64 {
 	return earliestTime
 }
 
+// StepOnlyClock calls stepSystemClock, and makes the cluster's time follow at once. This node must be the cluster's only one.
+func (c *Clock) StepOnlyClock(stepSystemClock func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stepSystemClock()
+	now, origin := c.MonotonicTime(), c.measureSystemOrigin().high
+	c.estimate = newEstimate(unbounded.low)
+	c.estimate.addOwnMedian(interval{origin, origin}, origin, now)
+	c.publishBounds(now)
+}
+
 // publishBounds is called with mutex held, after each change of estimate.
 func (c *Clock) publishBounds(now time.Duration) {
 	bounds, previous := c.estimate.getBounds(), c.bounds.Load()

@@ -69,7 +69,7 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 // mayBootstrap is false for the only voter that an earlier release named for the topology group. It is also false for that group after
 // the loss of the cache, which is written only once the group has had a leader.
 func (r *reconciler) mayBootstrap(group *meridianv1.GroupRecord) bool {
-	return group.Id != topologyGroupID || len(group.InitialVoters) > 1 && r.agent.GetFreshness() != FreshnessLost
+	return group.Id != topologyGroupID || (len(group.InitialVoters) > 1 || r.agent.State().Settings.Sandbox) && r.agent.GetFreshness() != FreshnessLost
 }
 
 func findInitialVoter(group *meridianv1.GroupRecord, node uint32) *meridianv1.InitialVoter {

@@ -74,7 +74,7 @@ func BuildInitialSlotMap(settings *meridianv1.ClusterSettings) *command.SlotMap 
 }
 
 func validateSettings(settings *meridianv1.ClusterSettings) error {
-	if err := validateReplicaCount(settings.ReplicaCount); err != nil {
+	if err := validateReplicaCount(settings.ReplicaCount); err != nil && !settings.Sandbox {
 		return err
 	}
 	switch {

@@ -159,6 +159,9 @@ func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest
 	if _, err := s.VerifyBinary(ctx, request.Binary); err != nil {
 		return nil, err
 	}
+	if s.agent.State().Settings.Sandbox {
+		return nil, errSandboxJoin
+	}
 	node := s.agent.State().FindInitialVoter(request.JoinKey)
 	if node == 0 {
 		response, err := s.sendRequest(ctx, 0, topology.NewJoinRequest(request))

@@ -47,6 +47,8 @@ type Config struct {
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
 	ProfileAddress string
 	Logger         *slog.Logger
+	// isSandbox is set by RunSandbox.
+	isSandbox bool
 }
 
 // resolve validates the configuration, fills in PeerListenAddress, and returns the location that the

@@ -114,6 +114,10 @@ func (p *process) formCluster(ctx context.Context) error {
 
 // awaitState returns the topology of a cluster that it finds, or else that of a new one.
 func (n *unformedNode) awaitState(ctx context.Context) (topology.State, error) {
+	if state, isComplete := n.buildState(); isComplete && n.config.isSandbox {
+		n.hasJoined = true
+		return state, nil
+	}
 	hasInitMark, hasCoreFiles, startTime := n.hasInitMark(), n.hasCoreFiles(), monotonic.GetTime()
 	if hasCoreFiles {
 		n.logger.Warn("the identity file is older than the node's other files, so the node forms no cluster and waits for its own")

@@ -36,6 +36,7 @@ type InitOptions struct {
 	Restore *meridianv1.RestoreSource
 	// OldCredentials is those of the backup. The valid ones are issued anew, with the same names and scopes.
 	OldCredentials []*meridianv1.Credential
+	isSandbox      bool
 }
 
 // Init creates a cluster's secrets, its credentials and the data directory of its first node, and returns
@@ -51,7 +52,7 @@ func Init(options InitOptions) (clusterID string, err error) {
 	}
 	state, err := topology.NewUnformedState(&meridianv1.ClusterSettings{
 		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
-		Restore: options.Restore,
+		Restore: options.Restore, Sandbox: options.isSandbox,
 	}, credentials)
 	if err != nil {
 		return "", err

@@ -138,6 +138,9 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if p.identity.Topology.GetSettings().GetSandbox() != p.config.isSandbox {
+		return errSandboxData
+	}
 	if p.authority, err = auth.DecodeAuthority(p.identity.Authority); err != nil {
 		return err
 	}

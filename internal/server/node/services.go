@@ -40,6 +40,9 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
 	meridianv1.RegisterAuditorServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), audit.NewServer(queries))
 	meridianv1.RegisterAdminServer(operators, admin)
+	if p.config.isSandbox {
+		meridianv1.RegisterSandboxServer(operators, &sandboxService{system: p.runtime, clock: p.core.Clock()})
+	}
 	meridianv1.RegisterBackupsServer(operators, newGatedBackups(p.core))
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
 	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, hub: hub, tracer: p.tracer}
