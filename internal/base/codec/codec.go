@@ -74,11 +74,12 @@ func (r *Reader) Len() int { return len(r.data) - r.offset }
 // Uint reads an unsigned varint.
 func (r *Reader) Uint() uint64 {
 	var value uint64
-	for index, shift := r.offset, uint(0); index < len(r.data) && shift < 64; index, shift = index+1, shift+7 {
+	// The unsigned index and the masked shift spare a bounds check and a range check for each byte.
+	for index, shift := uint(r.offset), uint(0); index < uint(len(r.data)) && shift < 64; shift += 7 {
 		next := r.data[index]
-		value |= uint64(next&0x7f) << shift
-		if next < 0x80 {
-			r.offset = index + 1
+		value |= uint64(next&0x7f) << (shift & 63)
+		if index++; next < 0x80 {
+			r.offset = int(index)
 			return value
 		}
 	}
@@ -94,12 +95,12 @@ func (r *Reader) Int() int64 {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if r.offset >= len(r.data) {
-		r.Fail()
-		return 0
+	if data, index := r.data, uint(r.offset); index < uint(len(data)) {
+		r.offset++
+		return data[index]
 	}
-	r.offset++
-	return r.data[r.offset-1]
+	r.Fail()
+	return 0
 }
 
 // Bool reads one byte as a boolean.
@@ -107,9 +108,11 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Fixed64 reads 8 little-endian bytes.
 func (r *Reader) Fixed64() uint64 {
-	if data := r.Raw(8); len(data) == 8 {
+	if data := r.data[r.offset:]; len(data) >= 8 {
+		r.offset += 8
 		return binary.LittleEndian.Uint64(data)
 	}
+	r.Fail()
 	return 0
 }
 
@@ -127,16 +130,24 @@ func (r *Reader) Section() []byte { return r.Raw(int(r.Fixed32())) }
 // Count reads the length of a list whose elements take at least one byte each, so that malformed
 // input cannot cause a large allocation.
 func (r *Reader) Count() int {
-	count := r.Uint()
-	if count > uint64(r.Len()) {
-		r.Fail()
-		return 0
+	if count := r.Uint(); count <= uint64(r.Len()) {
+		return int(count)
 	}
-	return int(count)
+	r.Fail()
+	return 0
 }
 
 // Bytes reads a length-prefixed byte string.
-func (r *Reader) Bytes() []byte { return r.Raw(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	length := r.Uint()
+	rest := r.data[r.offset:]
+	if length > uint64(len(rest)) {
+		r.Fail()
+		return rest[:0:0]
+	}
+	r.offset += int(length)
+	return rest[:length:length]
+}
 
 // Raw reads the next length bytes.
 func (r *Reader) Raw(length int) []byte {

@@ -241,8 +241,21 @@ func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
 
 // Reset empties the command and keeps the capacity of Legs, Operations and IDs.
 func (c *Command) Reset() {
-	clear(c.Operations)
-	*c = Command{Legs: c.Legs[:0], Operations: c.Operations[:0], IDs: c.IDs[:0]}
+	c.ReleaseEncoding()
+	// A literal with these lists would be built on the stack and then copied.
+	legs, operations, ids := c.Legs[:0], c.Operations[:0], c.IDs[:0]
+	*c = Command{}
+	c.Legs, c.Operations, c.IDs = legs, operations, ids
+}
+
+// ReleaseEncoding drops the operations and all other references to the argument of Decode. The command is then fit only for
+// Reset or Decode.
+func (c *Command) ReleaseEncoding() {
+	for index := range c.Operations {
+		c.Operations[index].Attributes = nil
+	}
+	c.Operations = c.Operations[:0]
+	c.Kind, c.Metadata, c.Operator, c.Payload = nil, nil, nil, nil
 }
 
 // Decode replaces the command with the one in encoded, which must stay unchanged while it is in use.
@@ -257,7 +270,8 @@ func (c *Command) Decode(encoded []byte) error {
 	c.IsWithSession, c.IsWithoutSession = mask&hasWithSession != 0, mask&hasWithoutSession != 0
 	c.HasMoveLimit = mask&hasMoveLimit != 0
 	if mask&hasRequestID != 0 {
-		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))
+		binary.LittleEndian.PutUint64(c.RequestID[:], reader.Fixed64())
+		binary.LittleEndian.PutUint64(c.RequestID[8:], reader.Fixed64())
 		c.Fingerprint = reader.Fixed64()
 	}
 	if mask&hasSession != 0 {
@@ -358,7 +372,8 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 }
 
 func (o *Operation) decode(reader *codec.Reader, previousAccount uint64) {
-	*o = Operation{Type: OperationType(reader.Byte()), Account: previousAccount}
+	*o = Operation{}
+	o.Type, o.Account = OperationType(reader.Byte()), previousAccount
 	mask := reader.Byte()
 	if mask&hasAccount != 0 {
 		o.Account = reader.Uint()

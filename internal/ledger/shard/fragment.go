@@ -144,10 +144,13 @@ func (t *fragmentTable) freeFragment(f *fragment) {
 	if f.plan != nil && !f.plan.IsLarge() {
 		t.freePlans.Push(f.plan)
 	}
-	clear(f.participants)
-	f.command.Reset()
+	for index := range f.participants {
+		f.participants[index].vote = nil
+	}
+	f.command.ReleaseEncoding()
 	f.entry.Reset()
-	f.encoded, f.plan, f.participants, f.joiners = nil, nil, f.participants[:0], nil
+	f.participants = f.participants[:0]
+	f.encoded, f.plan, f.joiners = nil, nil, nil
 	f.tracked, f.handedOff, f.waiter = false, false, 0
 	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0

@@ -18,9 +18,8 @@ const (
 // next call reuses.
 func (s *sharedState) beginRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := &s.scratch.record
-	*record = meridianv1.TransactionRecord{
-		Timestamp: timestamp, TransactionId: transactionID, Actor: c.Actor, Kind: c.Type.RecordKind(), Reason: c.Reason,
-	}
+	*record = meridianv1.TransactionRecord{}
+	record.Timestamp, record.TransactionId, record.Actor, record.Kind, record.Reason = timestamp, transactionID, c.Actor, c.Type.RecordKind(), c.Reason
 	if c.Type == command.TypeTransaction {
 		// The bytes of a logged command never change.
 		record.Kind = unsafe.String(unsafe.SliceData(c.Kind), len(c.Kind))
@@ -34,7 +33,10 @@ func (s *sharedState) beginRecord(c *command.Command, transactionID uint64, time
 // beginCoordinatorRecord is beginRecord with the fields that only the actor's shard stores.
 func (s *sharedState) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := s.beginRecord(c, transactionID, timestamp)
-	record.Metadata, record.Operator, record.Commodity, record.Fingerprint = c.Metadata, string(c.Operator), c.Order.Commodity, c.Fingerprint
+	record.Metadata, record.Commodity, record.Fingerprint = c.Metadata, c.Order.Commodity, c.Fingerprint
+	if len(c.Operator) > 0 {
+		record.Operator = string(c.Operator)
+	}
 	if c.Type == command.TypeTransaction {
 		record.RelatedAccounts = c.IDs
 	}

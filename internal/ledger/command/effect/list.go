@@ -16,7 +16,8 @@ func (l *List) Add(effectType meridianv1.EffectType, account uint64) *meridianv1
 	}
 	added := l.effects[l.count]
 	l.count++
-	*added = meridianv1.Effect{Type: effectType, Account: account}
+	*added = meridianv1.Effect{}
+	added.Type, added.Account = effectType, account
 	return added
 }
 
