@@ -45,6 +45,9 @@ func (a *accountState) verifyScalars() {
 // verifyRead verifies the pages from which operation has read items, in ID order, or anything else. No other replica
 // repeats an unlogged read, so no digest would show a wrong result.
 func (a account) verifyRead(operation *command.Operation, items []*meridianv1.Item) {
+	if operation.Type == command.OperationReadWallets && a.otherWalletCount == 0 {
+		return // The only wallet is one of the scalars.
+	}
 	if operation.Type != command.OperationReadInventory && operation.Type != command.OperationReadItem {
 		a.getIndex().VerifyPage(paged.Key{High: math.MaxUint64})
 		return

@@ -65,7 +65,7 @@ func (a account) setContentsVersions(items []*meridianv1.Item) {
 }
 
 func (a account) getContentsHolds(containerID uint64) rowHolds {
-	if a.holds.rowCount == 0 {
+	if a.indexItemHolds(); a.holds.rowCount == 0 {
 		return rowHolds{}
 	}
 	return a.economy.held.contents.Get(rowKey{a.id, containerID})
@@ -94,7 +94,7 @@ func (v *evaluator) changeContents(legIndex int32, containerID uint64) *meridian
 	}
 	owner := v.plan.legs[legIndex].account
 	for containerID != 0 && v.changedContainers.find(rowKey{owner.id, containerID}) < 0 {
-		if owner.holds.rowCount != 0 && owner.getContentsHolds(containerID).sharedCount > 0 {
+		if owner.isHeld() && owner.getContentsHolds(containerID).sharedCount > 0 {
 			return errWait
 		}
 		v.changedContainers.add(rowKey{owner.id, containerID})

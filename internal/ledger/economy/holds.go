@@ -51,8 +51,8 @@ type accountHolds struct {
 type heldRows struct {
 	items, claims, contents hashtable.Table[rowKey, rowHolds]
 	wallets                 hashtable.Table[rowKey, walletHolds]
-	// unindexedPlans holds, at their numbers minus 1, the reserved plans whose holds are not in items yet.
-	// Most plans are released before anything else looks at their accounts' items, and never enter that table.
+	// unindexedPlans holds, at their numbers minus 1, the reserved plans whose holds are not in items and contents yet.
+	// Most plans are released before anything else looks at their accounts' items, and never enter those tables.
 	unindexedPlans []*Plan
 	freeNumbers    []uint32
 }
@@ -131,7 +131,7 @@ func (a account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64,
 
 func (r *itemRow) isHeld() bool { return r.hold != holdNone && r.storedVersion != 0 }
 
-// indexItemHolds makes heldRows.items complete for the account.
+// indexItemHolds makes heldRows.items and heldRows.contents complete for the account.
 func (a account) indexItemHolds() {
 	if number := a.holds.unindexedNumber; number != 0 {
 		plan := a.economy.held.unindexedPlans[number-1]
@@ -147,9 +147,12 @@ func (e *Economy) addItemHolds(plan *Plan, sign int32) {
 			plan.legs[row.leg].account.addRowHold(&e.held.items, row.ID, row.hold, sign)
 		}
 	}
+	for _, held := range plan.contents {
+		plan.legs[held.leg].account.addRowHold(&e.held.contents, held.key, held.hold, sign)
+	}
 }
 
-// addUnindexed records that plan holds an item of owner.
+// addUnindexed records that plan holds an item or a contents version of owner.
 func (h *heldRows) addUnindexed(plan *Plan, owner account) {
 	if plan.unindexedNumber == 0 {
 		if len(h.freeNumbers) == 0 {
@@ -187,9 +190,6 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 	for _, claim := range plan.claims {
 		plan.legs[claim.leg].account.addRowHold(&e.held.claims, claim.key, claim.hold, sign)
 	}
-	for _, held := range plan.contents {
-		plan.legs[held.leg].account.addRowHold(&e.held.contents, held.key, held.hold, sign)
-	}
 	for _, session := range plan.sessions {
 		session.fence.addDependents(session.incarnation, int(sign))
 	}
@@ -205,6 +205,9 @@ func (e *Economy) Reserve(_ *command.Command, plan *Plan) {
 		if row.isHeld() {
 			e.held.addUnindexed(plan, plan.legs[row.leg].account)
 		}
+	}
+	for _, held := range plan.contents {
+		e.held.addUnindexed(plan, plan.legs[held.leg].account)
 	}
 }
 

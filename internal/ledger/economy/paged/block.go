@@ -18,6 +18,9 @@ const (
 	// An extension is its length, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
 	wideBytes   = 16
+	// A compaction leaves room for spareExtensionCount extensions like the new one, but not over maxSpareExtensionBytes beyond it.
+	spareExtensionCount    = 4
+	maxSpareExtensionBytes = 192
 	// The bits of Slot.tag. A record is wide if its Amount or Version does not fit its slot.
 	markBit     = 1
 	wideBit     = 2
@@ -183,7 +186,7 @@ func (b *block) setExtension(store *Store, slot *Slot, previousTag uint32, recor
 		return
 	}
 	if capacity := b.extensions.Capacity; int(capacity-b.extensions.Length) < lengthBytes+length {
-		b.compactExtensions(store, lengthBytes+length)
+		b.compactExtensions(store, min(spareExtensionCount*(lengthBytes+length), lengthBytes+length+maxSpareExtensionBytes))
 		store.addModifiedBytes(int64(b.extensions.Capacity - capacity))
 	}
 	b.extensions.Length = int32(len(slot.appendExtension(store.extensions.Get(b.extensions), record, length)))
