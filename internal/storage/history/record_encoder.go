@@ -150,17 +150,22 @@ func listOrderAmounts(order *meridianv1.OrderResult) [7]*int64 {
 }
 
 func getEffectMask(effect *meridianv1.Effect) uint64 {
-	return selectBit(effect.ItemId != 0, fieldItemID) |
+	mask := selectBit(effect.ItemId != 0, fieldItemID) |
 		selectBit(effect.ContainerId != 0, fieldContainerID) |
 		selectBit(len(effect.Attributes) > 0, fieldAttributes) |
-		selectBit(effect.Flag, fieldFlag) |
-		selectBit(len(effect.ItemIds) > 0, fieldItemIDs) |
-		selectBit(effect.ExpireTime != 0, fieldExpireTime) |
 		selectBit(effect.Amount != 0, fieldAmount) |
 		selectBit(effect.Counterparty != 0, fieldCounterparty) |
 		selectBit(effect.ItemType != 0, fieldItemType) |
 		selectBit(effect.Quantity != 0, fieldQuantity) |
-		selectBit(effect.Version != 0, fieldVersion) |
+		selectBit(effect.Version != 0, fieldVersion)
+	others := uint64(effect.ExpireTime|effect.Price|effect.RemainingQuantity) | effect.RelatedItemId | effect.OrderId | effect.Key | effect.Epoch |
+		uint64(effect.Currency|effect.Commodity|effect.FirstSlot|effect.LastSlot|uint32(effect.Side)) | uint64(len(effect.ItemIds)|len(effect.Locations))
+	if others == 0 && !effect.Flag && effect.Items == nil {
+		return mask
+	}
+	return mask | selectBit(effect.Flag, fieldFlag) |
+		selectBit(len(effect.ItemIds) > 0, fieldItemIDs) |
+		selectBit(effect.ExpireTime != 0, fieldExpireTime) |
 		selectBit(effect.RelatedItemId != 0, fieldRelatedItemID) |
 		selectBit(effect.Currency != 0, fieldCurrency) |
 		selectBit(effect.Commodity != 0, fieldCommodity) |
