@@ -285,6 +285,9 @@ func (p *process) openCore() (err error) {
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy
 	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
+	if p.config.isSandbox {
+		options.TopologyTuning.TickInterval = sandboxTickInterval
+	}
 	if p.positions != nil {
 		options.Positions = p.positions
 	}
@@ -324,7 +327,9 @@ func (p *process) fail(err error) {
 
 // stop closes the sockets before the replicas, so that the other nodes at once elect new leaders for any that remain.
 func (p *process) stop() error {
-	p.handOver()
+	if !p.config.isSandbox {
+		p.handOver()
+	}
 	p.isStopping.Store(true)
 	p.gateway.Close()
 	p.transport.Close()

@@ -21,6 +21,8 @@ import (
 
 const (
 	sandboxMemoryLimitBytes = 1 << 30
+	// sandboxTickInterval shortens the start, which waits for several ticks of the topology.
+	sandboxTickInterval = 20 * time.Millisecond
 	// maxSandboxYear keeps timestamps, which are Unix nanoseconds, far from their overflow in 2262.
 	maxSandboxYear = 2200
 )

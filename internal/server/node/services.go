@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"net/http"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -27,7 +28,7 @@ func (p *process) openGateway(config *tls.Config) {
 		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer,
 		Adviser: steering.NewAdviser(p.location.ClientAddress, (&gatewayCache{core: p.core}).listGateways),
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
-		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
+		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.getPeerSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
 	})
@@ -62,6 +63,13 @@ func (p *process) openGateway(config *tls.Config) {
 
 // isReady is false until the node has caught up with the topology, while it is isolated or hears from no other node, and once it has been removed.
 func (p *process) isReady() bool {
-	return p.core.Agent().GetFreshness() == topology.FreshnessCurrent && p.transport.IsConnected() && !p.core.IsIsolated() &&
+	return p.core.Agent().GetFreshness() == topology.FreshnessCurrent && (p.config.isSandbox || p.transport.IsConnected()) && !p.core.IsIsolated() &&
 		p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
+}
+
+func (p *process) getPeerSilence() time.Duration {
+	if p.config.isSandbox {
+		return 0
+	}
+	return p.transport.GetSilence()
 }
