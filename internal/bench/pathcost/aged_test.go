@@ -58,6 +58,7 @@ func BenchmarkAged(b *testing.B) {
 		"--archive=" + location.String(), "--archive-redundant", "--memory-limit=1GiB",
 		"--history-segment-size=" + *agedSegmentSize, "--archive-local-size=" + *agedLocalSize,
 	}})
+	requireNoError(b, f.cluster.RunCommand(b.Context(), "placement", "pause", "--splits-only"))
 	var oldTime time.Time
 	for usage := (historyUsage{}); usage.segmentCount < *agedSegmentCount; {
 		report := f.applyLoad(b)

@@ -38,7 +38,9 @@ type ledgerSystem struct {
 	replicaTuning  replica.Tuning
 	topologyTuning topology.Tuning
 	historyOptions history.Options
-	residentSizes  []int64
+	// archive is nil in most runs.
+	archive       *simulatedArchive
+	residentSizes []int64
 	// maxDirectCount is 2 in the runs that relay calls as a large cluster does.
 	maxDirectCount int
 	// initialTopologies holds what each node was created with, which survives the loss of its disk.
@@ -86,6 +88,7 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
+	l.drawArchive()
 	settings := &meridianv1.ClusterSettings{
 		ClusterId: "simulation", ReplicaCount: uint32(s.replicaCount), InitialNodeCount: uint32(len(s.nodes)),
 		InitialShardCount: drawElement[uint32](s.random, 1, 2, 2, 3, 3, 4),
@@ -121,6 +124,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions, BuildID: l.digests.drawBuildID(l.simulation)}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
+	shards.History.Archive = l.archive.start(n)
 	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
 		if process.IsAlive() && !l.digests.hasWrongResults(n) {
