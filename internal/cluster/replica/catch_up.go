@@ -53,7 +53,7 @@ func (g *group) startCatchUpIfDue(m *member, entries []*raftpb.Entry) {
 func (g *group) endCatchUpIfDue(m *member, index uint64) {
 	switch {
 	case !m.catchUp.isActive() || index < m.catchUp.index:
-	case index >= g.lastEntry.index || g.host.now-m.catchUp.startTime < maxCatchUpEndDelay+m.roundTripTime:
+	case index >= g.lastEntry.index || g.host.now-m.catchUp.startTime < maxCatchUpEndDelay+m.timer.roundTripTime:
 		m.catchUp = catchUp{}
 	default:
 		m.catchUp = catchUp{g.lastEntry.index, g.host.now}

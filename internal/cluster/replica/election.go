@@ -169,7 +169,7 @@ func (g *group) canLead() bool {
 
 func (g *group) campaignIfDue() {
 	// A replica with a slow write would only interrupt its own election, or delay a better candidate.
-	isDiskSlow := g.pendingWriteCount > 0 && g.host.writes.getOldestAge(g.host.now) > g.host.tuning.HeartbeatInterval
+	isDiskSlow := !g.writer.isIdle() && g.host.writes.getOldestAge(g.host.now) > g.host.tuning.HeartbeatInterval
 	if g.election.isLeaderLost && g.election.campaignDelay <= 0 && g.canLead() && !isDiskSlow {
 		g.campaign()
 	}

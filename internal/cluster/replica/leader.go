@@ -30,7 +30,7 @@ type leaderState struct {
 	settleIndex uint64
 	// proposals are those of this pass.
 	proposals []*raftpb.Entry
-	reads     readState
+	reads     readConfirmer
 	// During a transfer, which has lasted transferAge and fails at transferTimeout, proposals are dropped.
 	isTransferring               bool
 	transferAge, transferTimeout time.Duration
@@ -73,7 +73,7 @@ func (g *group) endPeriod() {
 	if l := &g.leading; l.leadership != 0 {
 		l.leadership, l.proposals = 0, nil
 		g.applier.setLeadership(0)
-		g.failReads()
+		g.applier.finishReads(l.reads.takeAllReads(), false)
 	}
 }
 
@@ -197,7 +197,7 @@ func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
 	}
 	var target *member
 	for _, m := range g.members {
-		if m.id != g.replica && !m.isDamaged() && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout+m.roundTripTime &&
+		if m.id != g.replica && !m.isDamaged() && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout+m.timer.roundTripTime &&
 			g.configuration.hasVoter(m.id) && isEligible(m) && (target == nil || m.lag < target.lag) {
 			target = m
 		}
@@ -213,7 +213,7 @@ func (g *group) startTransfer(target ID) {
 	g.logger.Info("transferring leadership", "target", target)
 	g.leading.isTransferring, g.leading.transferAge, g.leading.stallAge = true, 0, 0
 	// The target acknowledges the last entry, is told to campaign, and sends its vote request.
-	g.leading.transferTimeout = g.host.tuning.MinElectionTimeout + 2*g.getMember(target).roundTripTime
+	g.leading.transferTimeout = g.host.tuning.MinElectionTimeout + 2*g.getMember(target).timer.roundTripTime
 	g.election.transferTerm = g.hardState.term + 1
 	g.raft.TransferLeader(uint64(target))
 	g.markChanged()

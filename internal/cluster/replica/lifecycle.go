@@ -24,7 +24,7 @@ func (h *Host) addGroup(id GroupID, stored storedReplica) *group {
 		id:                id,
 		logger:            h.logger.With("group", id, "replica", stored.replica.String()),
 		storedReplica:     stored,
-		writtenHardState:  stored.hardState,
+		writer:            groupWriter{queue: &h.writes, hardState: stored.hardState},
 		applyQueue:        h.runtime.NewQueue(fmt.Sprintf("apply-%d", id)),
 		candidateLogTerms: map[ID]uint64{},
 		creationTime:      h.now,

@@ -364,7 +364,7 @@ func (g *group) adoptCommit(term uint64, entry entryID) {
 	for index := range g.log.configurationChanges {
 		commitsChange = commitsChange || g.hardState.commit < index && index <= entry.index
 	}
-	if !commitsChange || g.leader != 0 || g.isSuspect || term > g.hardState.term || g.pendingWriteCount > 0 || !g.log.hasEntry(entry) {
+	if !commitsChange || g.leader != 0 || g.isSuspect || term > g.hardState.term || !g.writer.isIdle() || !g.log.hasEntry(entry) {
 		return
 	}
 	g.advanceCommit(entry.index)

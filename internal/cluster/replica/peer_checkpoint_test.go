@@ -186,8 +186,8 @@ func (c *testCluster) stopBeforeCommitIsStored(n *testNode) uint64 {
 	c.writeValues(1)
 	c.RunFor(100 * time.Millisecond)
 	g := n.host.groupsByID[testGroup]
-	if g.writtenHardState.commit >= g.lastEntry.index {
-		c.t.Fatalf("the stored commit index is %d, expected less than %d", g.writtenHardState.commit, g.lastEntry.index)
+	if g.writer.hardState.commit >= g.lastEntry.index {
+		c.t.Fatalf("the stored commit index is %d, expected less than %d", g.writer.hardState.commit, g.lastEntry.index)
 	}
 	c.cutPower(n)
 	return g.lastEntry.index
@@ -270,7 +270,7 @@ func TestFailedReplicaThatLagsBehindThePeersLogsKeepsItsIDAtAnUpgrade(t *testing
 			c.startNodes(c.nodes...)
 			if restartsAgain {
 				g := lagging.host.groupsByID[testGroup]
-				c.waitUntil("Raft starts", func() bool { return g.raft != nil && g.pendingWriteCount == 0 })
+				c.waitUntil("Raft starts", func() bool { return g.raft != nil && g.writer.isIdle() })
 				// The old files become readable, but the log no longer continues from them.
 				lagging.Kill()
 				c.flipCheckpointBit(lagging)

@@ -2,27 +2,85 @@ package replica
 
 import "slices"
 
-// readState batches the ConfirmLeadership calls of a period into rounds of the ReadIndex protocol.
+// readConfirmer batches the ConfirmLeadership calls of a period into confirmations of the ReadIndex protocol.
 //
-// A round notes the commit index, then asks voters whether the leader's term is still theirs. One round is in
+// A confirmation notes the commit index, then asks voters whether the leader's term is still theirs. One is in
 // flight at a time, and the calls that arrive meanwhile share the next. The library's own ReadIndex is not
-// used: it sends a heartbeat to every member, and each response can trigger an append. Here a round goes only
-// to the voters that completed the previous one, and to all of them once in each tick.
-type readState struct {
+// used: it sends a heartbeat to every member, and each response can trigger an append. Here a request goes only
+// to the voters that completed the previous confirmation, and to all of them once in each tick.
+type readConfirmer struct {
 	waiting []func(bool)
-	// current is the round in flight, if it has callbacks.
-	current readRound
-	// confirmed lists the rounds whose commit index has not been dispatched yet.
-	confirmed []readRound
-	// lastRound numbers the rounds of a term.
-	lastRound uint64
-	// responders are the voters that completed the last round. It is emptied at every tick.
-	responders []ID
+	// current is in flight if it has callbacks. number is its position among the confirmations of the term.
+	current confirmation
+	number  uint64
+	// confirmed lists those whose commit index has not been dispatched yet.
+	confirmed []confirmation
+	// responders have answered current, and previousResponders completed the confirmation before it.
+	responders, previousResponders []ID
 }
 
-type readRound struct {
+type confirmation struct {
 	commitIndex uint64
 	callbacks   []func(bool)
+}
+
+func (r *readConfirmer) addRead(done func(bool)) { r.waiting = append(r.waiting, done) }
+
+func (r *readConfirmer) isInFlight() bool { return len(r.current.callbacks) > 0 }
+
+// startConfirmation reports whether it has started one for the waiting reads.
+func (r *readConfirmer) startConfirmation(commitIndex uint64) bool {
+	if r.isInFlight() || len(r.waiting) == 0 {
+		return false
+	}
+	r.current, r.waiting, r.responders = confirmation{commitIndex, r.waiting}, nil, r.responders[:0]
+	r.number++
+	return true
+}
+
+// selectRecipients returns the replicas to ask, which may include the leader.
+func (r *readConfirmer) selectRecipients(voters []ID) []ID {
+	if len(r.previousResponders) == 0 {
+		return voters
+	}
+	return r.previousResponders
+}
+
+// forgetResponders makes the next request go to all voters.
+func (r *readConfirmer) forgetResponders() { r.previousResponders = r.previousResponders[:0] }
+
+// recordReply reports whether the reply of sender to the confirmation with number completes a quorum of members.
+func (r *readConfirmer) recordReply(sender ID, number uint64, members configuration) (isConfirmed bool) {
+	if !r.isInFlight() || number != r.number {
+		return false
+	}
+	if members.hasVoter(sender) && !slices.Contains(r.responders, sender) {
+		r.responders = append(r.responders, sender)
+	}
+	if !members.hasQuorum(func(id ID) bool { return slices.Contains(r.responders, id) }) {
+		return false
+	}
+	r.confirmed, r.current = append(r.confirmed, r.current), confirmation{}
+	r.responders, r.previousResponders = r.previousResponders, r.responders
+	return true
+}
+
+// takeServableReads returns the callbacks of the confirmations whose commit index is at most dispatchedIndex.
+func (r *readConfirmer) takeServableReads(dispatchedIndex uint64) (callbacks []func(bool)) {
+	for len(r.confirmed) > 0 && r.confirmed[0].commitIndex <= dispatchedIndex {
+		callbacks = append(callbacks, r.confirmed[0].callbacks...)
+		r.confirmed = slices.Delete(r.confirmed, 0, 1)
+	}
+	return callbacks
+}
+
+// takeAllReads ends a period. The numbers continue, so that a late reply confirms nothing in the next.
+func (r *readConfirmer) takeAllReads() (callbacks []func(bool)) {
+	for _, ended := range append(r.confirmed, r.current, confirmation{callbacks: r.waiting}) {
+		callbacks = append(callbacks, ended.callbacks...)
+	}
+	*r = readConfirmer{number: r.number}
+	return callbacks
 }
 
 func (g *group) addRead(leadership Leadership, done func(bool)) {
@@ -30,70 +88,37 @@ func (g *group) addRead(leadership Leadership, done func(bool)) {
 		g.applyQueue.Post(func() { done(false) })
 		return
 	}
-	g.leading.reads.waiting = append(g.leading.reads.waiting, done)
+	g.leading.reads.addRead(done)
 	g.markChanged()
 }
 
-// advanceReads starts and finishes rounds. The group must have no unprocessed raft.Ready.
+// advanceReads starts and finishes confirmations. The group must have no unprocessed raft.Ready.
 func (g *group) advanceReads() {
-	r := &g.leading.reads
-	if len(r.current.callbacks) == 0 && len(r.waiting) > 0 {
-		r.current, r.waiting = readRound{g.hardState.commit, r.waiting}, nil
-		r.lastRound++
+	if g.leading.reads.startConfirmation(g.hardState.commit) {
 		g.requestConfirmation()
-		g.handleConfirmReply(g.replica, r.lastRound)
 	}
-	for len(r.confirmed) > 0 && r.confirmed[0].commitIndex <= g.dispatched.index {
-		g.applier.finishReads(r.confirmed[0].callbacks, true)
-		r.confirmed = slices.Delete(r.confirmed, 0, 1)
-	}
+	g.applier.finishReads(g.leading.reads.takeServableReads(g.dispatched.index), true)
 }
 
 func (g *group) requestConfirmation() {
-	r := &g.leading.reads
-	recipients := r.responders
-	if len(recipients) == 0 {
-		recipients = g.configuration.voters
-	}
-	for _, id := range recipients {
+	reads := &g.leading.reads
+	for _, id := range reads.selectRecipients(g.configuration.voters) {
 		if id != g.replica {
-			g.sendMessage(message{kind: messageConfirm, to: id, term: g.hardState.term, number: r.lastRound})
+			g.sendMessage(message{kind: messageConfirm, to: id, term: g.hardState.term, number: reads.number})
 		}
 	}
+	g.handleConfirmReply(g.replica, reads.number)
 }
 
 // resendConfirmation is called at every tick.
 func (g *group) resendConfirmation() {
-	r := &g.leading.reads
-	r.responders = r.responders[:0]
-	if len(r.current.callbacks) > 0 {
+	if g.leading.reads.forgetResponders(); g.leading.reads.isInFlight() {
 		g.requestConfirmation()
-		g.handleConfirmReply(g.replica, r.lastRound)
 	}
 }
 
-func (g *group) handleConfirmReply(from ID, round uint64) {
-	r, sender := &g.leading.reads, g.getMember(from)
-	if sender == nil || round != r.lastRound || len(r.current.callbacks) == 0 {
-		return
-	}
-	sender.confirmedRound = round
-	r.responders = r.responders[:0]
-	for _, m := range g.members {
-		if m.confirmedRound == round && g.configuration.hasVoter(m.id) {
-			r.responders = append(r.responders, m.id)
-		}
-	}
-	if g.configuration.hasQuorum(func(id ID) bool { return slices.Contains(r.responders, id) }) {
-		r.confirmed, r.current = append(r.confirmed, r.current), readRound{}
+func (g *group) handleConfirmReply(sender ID, number uint64) {
+	if g.leading.reads.recordReply(sender, number, g.configuration) {
 		g.markChanged()
 	}
-}
-
-func (g *group) failReads() {
-	r := &g.leading.reads
-	for _, round := range append(r.confirmed, r.current, readRound{callbacks: r.waiting}) {
-		g.applier.finishReads(round.callbacks, false)
-	}
-	*r = readState{lastRound: r.lastRound}
 }

@@ -184,7 +184,7 @@ func (g *group) handleProbe(m *message) {
 		isTrusted:     g.isTrusted(),
 	}
 	var records []wal.Record
-	if g.hardState != g.writtenHardState {
+	if g.hardState != g.writer.hardState {
 		records = append(records, g.takeHardStateRecord())
 	}
 	g.write(func([]wal.Location) { g.sendProbeReply(reply) }, records...)

@@ -35,24 +35,15 @@ type memberProgress struct {
 	// firstIndex and lastIndex bound the member's retained entries. They are 0 until a heartbeat response has them.
 	firstIndex, lastIndex uint64
 	// lag is the age of the last commit index that the member is known to have applied, less the round trip that showed it.
-	lag time.Duration
-	// roundTripTime follows the shortest recent times from an append to its acknowledgement.
-	roundTripTime time.Duration
-	// timedIndex is the entry, sent at timedStart, whose acknowledgement gives the next sample, or 0.
-	timedIndex uint64
-	timedStart time.Duration
+	lag     time.Duration
+	appends appendFilter
+	timer   appendTimer
 	// targetIndex is the commit index of targetAge ago, which the member has yet to report as applied.
 	targetIndex uint64
 	targetAge   time.Duration
 	// isMissing reports that the member's node has denied having it, for missingAge.
 	isMissing  bool
 	missingAge time.Duration
-	// hasSentEmptyAppend is cleared at every tick.
-	hasSentEmptyAppend bool
-	// lastAppendIndex is the first index of the last append that had entries.
-	lastAppendIndex uint64
-	// confirmedRound is the last read round that the member confirmed.
-	confirmedRound uint64
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
 	isCatchingUpFromSnapshot bool
 	// damageLevel is that of the last heartbeat response or, on a follower, of the last heartbeat.
@@ -72,21 +63,9 @@ func (m *member) tick(elapsed time.Duration) {
 	m.silence += elapsed
 	m.lag += elapsed
 	m.targetAge += elapsed
-	m.hasSentEmptyAppend = false
+	m.appends.allowEmptyAppend()
 	if m.isMissing {
 		m.missingAge += elapsed
-	}
-}
-
-// recordRoundTrip ignores a sample above maxSample, which is a failure and not distance.
-func (m *member) recordRoundTrip(sample, maxSample time.Duration) {
-	const growthDivisor = 8
-	switch m.timedIndex = 0; {
-	case sample > maxSample:
-	case m.roundTripTime == 0 || sample < m.roundTripTime:
-		m.roundTripTime = sample
-	default:
-		m.roundTripTime += (sample - m.roundTripTime) / growthDivisor
 	}
 }
 
@@ -112,12 +91,10 @@ func (g *group) observeFollower(response *raftpb.Message, note annotation) {
 	}
 	m.silence, m.hasResponded, m.isMissing, m.missingAge = 0, true, false, 0
 	if response.GetReject() {
-		m.hasSentEmptyAppend = false
-	}
-	if response.GetType() == raftpb.MsgAppResp && m.timedIndex != 0 && !response.GetReject() && response.GetIndex() >= m.timedIndex {
-		m.recordRoundTrip(g.host.now-m.timedStart, g.host.tuning.MaxElectionTimeout)
+		m.appends.allowEmptyAppend()
 	}
 	if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+		m.timer.recordAcknowledgement(response.GetIndex(), g.host.now, g.host.tuning.MaxElectionTimeout)
 		g.endCatchUpIfDue(m, response.GetIndex())
 		g.fetchReleasedEntries(m, response.GetIndex())
 	}
@@ -126,39 +103,26 @@ func (g *group) observeFollower(response *raftpb.Message, note annotation) {
 		m.firstIndex, m.lastIndex = note.firstIndex, note.lastIndex
 		m.appliedIndex = max(m.appliedIndex, note.appliedIndex)
 		if m.appliedIndex >= m.targetIndex {
-			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0
+			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.timer.roundTripTime), g.hardState.commit, 0
 			m.isCatchingUpFromSnapshot = m.isCatchingUpFromSnapshot && !m.isCaughtUp()
 		}
 	}
 }
 
 // sendAppend sends a MsgApp, through the host's entryQueue if it has evicted entries or belongs to a catchUp.
-//
-// The library follows every commit with an empty MsgApp, which the follower answers. That doubles the
-// messages, and the next entry or heartbeat carries the commit index anyway. Empty appends also detect lost
-// ones, so one is let through in each tick, unless an append is still queued.
-//
-// The library also repeats a probe, with its entries, for each heartbeat response. On a slow disk or link those copies
-// would queue faster than they drain, and delay every later append. So a repeated probe is sent without entries.
 func (g *group) sendAppend(request *raftpb.Message) {
 	m := g.getMember(ID(request.GetTo()))
 	if m == nil {
 		return
 	}
 	if entries := request.GetEntries(); len(entries) > 0 {
-		if entries[0].GetIndex() == m.lastAppendIndex && g.isProbing(m.id) {
+		if m.appends.recordEntries(entries[0].GetIndex()) && g.isProbing(m.id) {
 			request.Entries = nil
 		}
-		m.lastAppendIndex = entries[0].GetIndex()
-		if m.timedIndex == 0 {
-			m.timedIndex, m.timedStart = m.lastAppendIndex, g.host.now
-		}
+		m.timer.recordAppend(entries[0].GetIndex(), g.host.now)
 	}
-	if len(request.GetEntries()) == 0 {
-		if m.hasSentEmptyAppend || m.queuedAppendCount.Load() > 0 {
-			return
-		}
-		m.hasSentEmptyAppend = true
+	if len(request.GetEntries()) == 0 && (m.queuedAppendCount.Load() > 0 || !m.appends.admitEmptyAppend()) {
+		return
 	}
 	g.startCatchUpIfDue(m, request.GetEntries())
 	// Once one append is queued, the following ones are too, so that they stay in order.

@@ -153,7 +153,7 @@ func (g *group) hasCompleteSnapshot() bool { return g.incoming != nil && g.incom
 // canSwitchDirectory reports whether Raft runs and waits for no write.
 func (g *group) canSwitchDirectory() bool {
 	g.processReady()
-	return g.phase.runsRaft() && g.pendingWriteCount == 0
+	return g.phase.runsRaft() && g.writer.isIdle()
 }
 
 // switchDirectory reopens the replica on another directory, which holds checkpoint, and calls done once that is durable.

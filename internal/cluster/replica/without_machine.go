@@ -107,7 +107,7 @@ func (g *group) advancePhase() {
 		}
 	case g.phase == phaseDeferred:
 		// The blocked open must have returned, and the log must have all that Raft has written.
-		if g.processReady(); g.closeCallbacks == nil && g.pendingWriteCount == 0 {
+		if g.processReady(); g.closeCallbacks == nil && g.writer.isIdle() {
 			g.transition(eventClose, nil)
 			g.open()
 		}

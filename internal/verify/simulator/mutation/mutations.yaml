@@ -267,7 +267,7 @@
   name: request-votes-before-fsync
   expected_violation: "vote request sent before the term is durable"
   target: ledger
-  file: internal/cluster/replica/group.go
+  file: internal/cluster/replica/ready.go
   original: "g.sendWhenDurable(voteRequests)"
   mutated: "g.deliverResponses(voteRequests)"
 - <<: *request-votes-before-fsync
@@ -283,14 +283,14 @@
 - name: vote-before-fsync
   expected_violation: ": vote sent before"
   target: replica
-  file: internal/cluster/replica/group.go
+  file: internal/cluster/replica/ready.go
   original: &store-entries "g.storeEntries(m.GetEntries(), m.GetResponses())"
   mutated: "if len(m.GetEntries()) == 0 { g.storeEntries(nil, nil); g.deliverResponses(m.GetResponses()) } else { g.storeEntries(m.GetEntries(), m.GetResponses()) }"
 - &acknowledge-append-before-write
   name: acknowledge-append-before-write
   expected_violation: "acknowledgement sent before the log is durable"
   target: replica
-  file: internal/cluster/replica/group.go
+  file: internal/cluster/replica/ready.go
   original: *store-entries
   mutated: |-
     for _, response := range m.GetResponses() {
