@@ -108,6 +108,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 
 func (s *Server) executeEntry(index uint64, data []byte) {
 	s.appliedIndex = index
+	s.recordEntry(data)
 	cpucache.PrefetchSlice(data[:min(len(data), maxPrefetchEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(convertSyntheticEntry(data))
