@@ -50,7 +50,16 @@ func newPlacementCommand() *cobra.Command {
 		policy.ReplicaCount = uint32(count)
 		return nil
 	})
-	command.AddCommand(pause, resume, leaderSites, replicas)
+	splitRate := newPolicyCommand("split-rate RATE", "Also split a shard that is not busy from this many commands a second on, or with 0 do not", cobra.ExactArgs(1),
+		func(policy *meridianv1.PlacementPolicy, arguments []string) error {
+			rate, err := strconv.ParseUint(arguments[0], 10, 32)
+			if err != nil {
+				return fmt.Errorf("split rate %q: expected a number of commands a second, or 0", arguments[0])
+			}
+			policy.SplitCommandRate = uint32(rate)
+			return nil
+		})
+	command.AddCommand(pause, resume, leaderSites, replicas, splitRate)
 	return command
 }
 
@@ -91,6 +100,9 @@ func describePolicy(status *meridianv1.ClusterStatus) string {
 	description := fmt.Sprintf("Placement %s. A shard has %d replicas.", mode, cmp.Or(policy.GetReplicaCount(), status.ReplicaCount))
 	if sites := policy.GetLeaderSites(); len(sites) > 0 {
 		description += fmt.Sprintf(" Leaders are in the first healthy site of %s.", strings.Join(sites, ", "))
+	}
+	if rate := policy.GetSplitCommandRate(); rate > 0 {
+		description += fmt.Sprintf(" A shard splits from %d commands a second on.", rate)
 	}
 	return description
 }

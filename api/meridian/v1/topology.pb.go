@@ -697,9 +697,11 @@ type PlacementPolicy struct {
 	// A shard's leader is in the first of these sites in which it has a healthy replica.
 	LeaderSites []string `protobuf:"bytes,4,rep,name=leader_sites,json=leaderSites,proto3" json:"leader_sites,omitempty"`
 	// If not 0, it replaces the replica count with which the cluster was created.
-	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// If not 0, a shard with this many commands a second is split even if it is not busy.
+	SplitCommandRate uint32 `protobuf:"varint,6,opt,name=split_command_rate,json=splitCommandRate,proto3" json:"split_command_rate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlacementPolicy) Reset() {
@@ -763,6 +765,13 @@ func (x *PlacementPolicy) GetLeaderSites() []string {
 func (x *PlacementPolicy) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *PlacementPolicy) GetSplitCommandRate() uint32 {
+	if x != nil {
+		return x.SplitCommandRate
 	}
 	return 0
 }
@@ -2757,13 +2766,14 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x05slots\x18\x04 \x03(\v2\x15.meridian.v1.SlotLoadR\x05slots\"=\n" +
 	"\bSlotLoad\x12\x1b\n" +
 	"\tlast_slot\x18\x01 \x01(\rR\blastSlot\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05share\"\xb0\x01\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share\"\xde\x01\n" +
 	"\x0fPlacementPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12#\n" +
 	"\rsplits_paused\x18\x03 \x01(\bR\fsplitsPaused\x12!\n" +
 	"\fleader_sites\x18\x04 \x03(\tR\vleaderSites\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"G\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12,\n" +
+	"\x12split_command_rate\x18\x06 \x01(\rR\x10splitCommandRate\"G\n" +
 	"\x0fPlacementChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"a\n" +

@@ -186,6 +186,7 @@ func (m *PlacementPolicy) CloneVT() *PlacementPolicy {
 	r.Paused = m.Paused
 	r.SplitsPaused = m.SplitsPaused
 	r.ReplicaCount = m.ReplicaCount
+	r.SplitCommandRate = m.SplitCommandRate
 	if rhs := m.LeaderSites; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1108,6 +1109,9 @@ func (this *PlacementPolicy) EqualVT(that *PlacementPolicy) bool {
 		}
 	}
 	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
+	if this.SplitCommandRate != that.SplitCommandRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2794,6 +2798,11 @@ func (m *PlacementPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitCommandRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitCommandRate))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
@@ -4923,6 +4932,9 @@ func (m *PlacementPolicy) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
+	if m.SplitCommandRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCommandRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7314,6 +7326,25 @@ func (m *PlacementPolicy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCommandRate", wireType)
+			}
+			m.SplitCommandRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCommandRate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

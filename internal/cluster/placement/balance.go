@@ -34,7 +34,7 @@ func (p *planner) balance(r role, followsLoad bool) (hasMoved bool) {
 		}
 	}
 	sources := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool {
-		isBusy := followsLoad && n.getUtilization() >= minLeaderMoveUtilization
+		isBusy := followsLoad && n.isBusy(minLeaderMoveUtilization)
 		return r.getLoad(n)-countMargin <= minLoad+shardLoad || !isBusy && r.getCount(n)-2 < minCount
 	})
 	slices.SortStableFunc(sources, func(a, b *node) int { return cmp.Compare(r.getLoad(b), r.getLoad(a)) })

@@ -31,6 +31,7 @@ func (g *group) preferLeader(n *node) {
 func (p *planner) moveLeader(g *group, target *node, reason string) {
 	source := g.replicas[0].node
 	g.preferLeader(target)
+	g.hasNewLeader = true
 	p.recordPlacement(g, "leader from node %d to node %d: %s", source.ID, target.ID, reason)
 }
 

@@ -15,13 +15,16 @@ const (
 
 // A node gives up load only from these fractions of its cores on. Below them an imbalance delays no call.
 const (
-	minLeaderMoveUtilization  = 0.5
+	minLeaderMoveUtilization  = 0.6
 	minReplicaMoveUtilization = 0.7
+	// minBusyRate is the measured load below which a node is busy with something else, such as its heartbeats or an import.
+	minBusyRate = 10 * shardLoad
 )
 
 const (
-	// MinSplitBusyFraction is the use of its core from which a shard is split.
-	MinSplitBusyFraction = 0.5
+	// minSplitBusyFraction is the use of its core from which a shard is split. One with a hot slot gains less, and waits longer.
+	minSplitBusyFraction    = 0.6
+	minHotSplitBusyFraction = 0.75
 	// maxCommandSeconds bounds the time that a command counts for. A shard that takes longer waits for a CPU or a disk,
 	// and so would both of its halves.
 	maxCommandSeconds = 50e-6
@@ -30,8 +33,8 @@ const (
 	minIdleFraction = 0.25
 	// minUtilizationGap is how much less busy another node must be before a shard is split in order to move half of it there.
 	minUtilizationGap = 0.2
-	// HotSlotShare is the part of a shard's load from which a slot gets a shard of its own.
-	HotSlotShare = 0.5
+	// hotSlotShare is the part of a shard's load from which a slot gets a shard of its own.
+	hotSlotShare = 0.5
 	// minSplitShare is the part of the load that the smaller half of a split must have.
 	minSplitShare = 0.01
 	// Every shard costs CPU, so none is split on a node with maxReplicasPerCore, and at least minReplicaLimit, replicas.

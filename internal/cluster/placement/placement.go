@@ -22,6 +22,8 @@ type Cluster struct {
 	IsPaused bool
 	// MaySplit is false while a split is in progress, and when automatic splits are off.
 	MaySplit bool
+	// SplitRate, if not 0, is the Load.SustainedRate from which a shard is split even if it is not busy.
+	SplitRate float64
 }
 
 // Node is a member of the cluster.
@@ -154,6 +156,9 @@ func PlaceNewGroups(cluster Cluster) (decisions []Decision) {
 		}
 	}
 	for p.balance(leaderRole{p}, false) {
+		for _, g := range placed {
+			g.hasNewLeader = false
+		}
 	}
 	p.spreadLeadersOverRacks()
 	for _, g := range placed {

@@ -39,6 +39,17 @@ func TestImbalanceOfNodesWithIdleCoresMovesNothing(t *testing.T) {
 	}
 }
 
+func TestNodesThatAreBusyUnderALightLoadMoveNothing(t *testing.T) {
+	m := newModel(t, listRacks(3, 3), 1, 9, 3)
+	m.step = coolDownStepCount
+	m.addHotBooks(1000)
+	m.describeCluster()
+	m.Nodes[0].BusyCores = 1
+	if decisions := Plan(m.Cluster); len(decisions) > 0 {
+		t.Fatalf("decisions %+v, expected none", decisions)
+	}
+}
+
 func TestReplicasOfHotBooksMoveToIdleNodes(t *testing.T) {
 	m := newModel(t, listRacks(9, 3), 1, 36, 3)
 	m.addHotBooks(30_000)
@@ -81,6 +92,14 @@ func TestBusyShardIsSplitAtItsMedianUntilNoPartIsBusy(t *testing.T) {
 	}
 }
 
+func TestShardAboveTheOperatorsRateIsSplitAlthoughItIsNotBusy(t *testing.T) {
+	m := newModel(t, listRacks(3, 3), 16, 1, 3)
+	m.uniformRate, m.SplitRate = 3000, 1000
+	if m.settle(50); len(m.shards) != 4 {
+		t.Fatalf("%d shards, expected 4", len(m.shards))
+	}
+}
+
 func TestHotSlotGetsAShardOfItsOwn(t *testing.T) {
 	for _, slot := range []uint32{0, 700, slotCount - 1} {
 		m := newModel(t, listRacks(3, 3), 16, 3, 3)
@@ -96,6 +115,7 @@ func TestNoShardIsSplitWhereThatCannotHelp(t *testing.T) {
 	for name, configure := range map[string]func(*model){
 		"every node is saturated":   func(m *model) { m.uniformRate = 2_000_000 },
 		"one slot has all the load": func(m *model) { m.hotRates[700] = 90_000 },
+		"a hot slot has time left":  func(m *model) { m.hotRates[700], m.uniformRate = 55_000, 60_000 },
 		"splits are paused":         func(m *model) { m.hotRates[700], m.uniformRate, m.MaySplit = 90_000, 60_000, false },
 		"a replica's node is down": func(m *model) {
 			m.hotRates[700], m.uniformRate, m.Nodes[m.shards[0].nodes[1]-1].IsHealthy = 90_000, 60_000, false

@@ -36,8 +36,8 @@ type node struct {
 type group struct {
 	Group
 	replicas []replica
-	// hasMoved is set once this plan has changed its set of nodes.
-	hasMoved bool
+	// hasMoved is set once this plan has changed its set of nodes, and hasNewLeader once it has changed its preferred leader.
+	hasMoved, hasNewLeader bool
 }
 
 type replica struct {
@@ -121,6 +121,11 @@ func (n *node) getLeaderLoad() float64 {
 }
 
 func (n *node) getUtilization() float64 { return n.BusyCores / float64(max(1, n.CoreCount)) }
+
+// isBusy reports whether the node's shards make it use at least minUtilization of its cores.
+func (n *node) isBusy(minUtilization float64) bool {
+	return n.getUtilization() >= minUtilization && n.leaderRate >= minBusyRate
+}
 
 func (n *node) canLead() bool { return n.IsActive && n.IsHealthy }
 

@@ -33,12 +33,12 @@ func (leaderRole) getRate(g *group) float64 { return g.Load.getLeaderRate() }
 func (leaderRole) isMoving() bool           { return false }
 
 func (leaderRole) listMovableShards(source *node) []*group {
-	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return g.replicas[0].node != source || g.hasMoved })
+	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return g.replicas[0].node != source || g.hasMoved || g.hasNewLeader })
 }
 
 // isWorthMoving accepts an idle shard too: its calls wait for the busy node's cores.
 func (leaderRole) isWorthMoving(_ *group, source *node) bool {
-	return source.getUtilization() >= minLeaderMoveUtilization
+	return source.isBusy(minLeaderMoveUtilization)
 }
 
 func (leaderRole) canMove(g *group, source, target *node) bool {
@@ -86,7 +86,7 @@ func (replicaRole) listMovableShards(source *node) []*group {
 
 // isWorthMoving refuses a shard with less than half the node's mean load: its copy would cost as much as any, and gain little.
 func (replicaRole) isWorthMoving(g *group, source *node) bool {
-	return source.getUtilization() >= minReplicaMoveUtilization && 2*g.Load.SustainedRate*float64(len(source.shards)) >= source.sustainedRate
+	return source.isBusy(minReplicaMoveUtilization) && 2*g.Load.SustainedRate*float64(len(source.shards)) >= source.sustainedRate
 }
 
 func (r replicaRole) canMove(g *group, source, target *node) bool {

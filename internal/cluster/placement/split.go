@@ -25,10 +25,10 @@ func (l *Load) findSplitPoint() (best splitPoint) {
 	return best
 }
 
-// FindHotSlot returns the slot that has at least HotSlotShare of the load, if there is one.
+// FindHotSlot returns the slot that has at least hotSlotShare of the load, if there is one.
 func (l *Load) FindHotSlot() (_ SlotLoad, isFound bool) {
 	for _, slots := range l.Slots {
-		if slots.First == slots.Last && slots.Share >= HotSlotShare {
+		if slots.First == slots.Last && slots.Share >= hotSlotShare {
 			return slots, true
 		}
 	}
@@ -48,6 +48,9 @@ func (p *planner) planSplit() {
 	for _, g := range shards {
 		point := g.Load.findSplitPoint()
 		reason := g.findCoreShortage()
+		if reason == "" && p.SplitRate > 0 && g.Load.SustainedRate >= p.SplitRate {
+			reason = fmt.Sprintf("it has %.0f commands a second, and the policy allows %.0f", g.Load.SustainedRate, p.SplitRate)
+		}
 		if reason == "" && mayBalance {
 			reason = cmp.Or(findImbalance(leaderRole{p}, g, point, g.replicas[:1]), findImbalance(replicaRole{p}, g, point, g.replicas))
 		}
@@ -73,8 +76,11 @@ func (g *group) canSplit() bool {
 // findCoreShortage describes why g needs a second core, if it does and its leader has one. Otherwise it returns "".
 func (g *group) findCoreShortage() string {
 	leader, busyFraction := g.replicas[0].node, g.Load.getBusyFraction()
-	coreCount := float64(leader.CoreCount)
-	if busyFraction < MinSplitBusyFraction || coreCount < 2 || coreCount-leader.BusyCores < max(minIdleCores, minIdleFraction*coreCount) {
+	coreCount, minBusyFraction := float64(leader.CoreCount), minSplitBusyFraction
+	if _, isHot := g.Load.FindHotSlot(); isHot {
+		minBusyFraction = minHotSplitBusyFraction
+	}
+	if busyFraction < minBusyFraction || coreCount < 2 || coreCount-leader.BusyCores < max(minIdleCores, minIdleFraction*coreCount) {
 		return ""
 	}
 	return fmt.Sprintf("it uses %.0f%% of the one core that a shard can use", 100*busyFraction)
@@ -86,7 +92,7 @@ func findImbalance(r role, g *group, point splitPoint, sources []replica) string
 	for _, held := range sources {
 		source := held.node
 		// The loads of a node with a recent change are estimates, and another of its shards may move once they are measured.
-		if source.getUtilization() < minReplicaMoveUtilization || rate < shardLoad || rate*source.loadFactor < tolerance*r.getLoad(source) ||
+		if !source.isBusy(minReplicaMoveUtilization) || rate < shardLoad || rate*source.loadFactor < tolerance*r.getLoad(source) ||
 			slices.ContainsFunc(source.shards, func(other *group) bool { return other.IsCoolingDown || !other.IsInPlace }) {
 			continue
 		}

@@ -73,7 +73,8 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 	cluster := placement.Cluster{
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
-		MaySplit: !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && len(p.Shards()) < MaxShardCount,
+		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && len(p.Shards()) < MaxShardCount,
+		SplitRate: float64(p.Policy.GetSplitCommandRate()),
 	}
 	for index, node := range p.Nodes {
 		report := p.observer.getReport(node.Id)

@@ -44,7 +44,8 @@ func (p *planner) setPolicy(requested *meridianv1.PlacementPolicy) error {
 	}
 	next.Version = p.Version
 	p.Policy, p.changed = next, true
-	p.logger.Info("placement policy changed", "paused", next.Paused, "splits_paused", next.SplitsPaused, "leader_sites", next.LeaderSites, "replica_count", p.GetReplicaCount())
+	p.logger.Info("placement policy changed", "paused", next.Paused, "splits_paused", next.SplitsPaused, "leader_sites", next.LeaderSites,
+		"replica_count", p.GetReplicaCount(), "split_command_rate", next.SplitCommandRate)
 	return nil
 }
 

@@ -478,8 +478,23 @@
 - name: create-a-sole-voter
   test: TestEarlyImageOfTheFirstNodeNeverLeadsAlone
   file: internal/cluster/topology/reconciler.go
-  original: "len(group.InitialVoters) > 1 &&"
-  mutated: ""
+  original: "len(group.InitialVoters) > 1 ||"
+  mutated: "true ||"
+- name: keep-a-replica-that-is-not-current
+  test: TestFewerReplicasKeepOnlyCurrentOnes
+  file: internal/cluster/placement/replicas.go
+  original: "if slices.ContainsFunc(kept, func(r replica) bool { return !r.IsCurrent }) {"
+  mutated: "if false {"
+- name: allow-a-majority-in-one-site
+  test: TestReplicasOfADeadSiteAreRebuiltAndReturnToIt
+  file: internal/cluster/placement/sites.go
+  original: "maxReplicaCount: p.ReplicaCount / 2}"
+  mutated: "maxReplicaCount: p.ReplicaCount/2 + 1}"
+- name: accept-a-delayed-policy
+  test: TestPausedClusterFillsANewNodeOnlyOnceResumed
+  file: internal/cluster/topology/policy.go
+  original: "if requested.GetVersion() != present.Version {"
+  mutated: "if false {"
 - name: accept-another-formation
   test: TestNodeRefusesAnotherFormation
   file: internal/server/auth/node_identity.go
