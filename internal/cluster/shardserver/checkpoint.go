@@ -233,13 +233,21 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 		active.closeView()
 	}
 	s.publishStats(0)
-	s.limitMemory()
+	s.limitMemory(0)
 	s.continueSplitPreparation()
 	active.done(nil)
 }
 
-// limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it.
-func (s *Server) limitMemory() {
+// A follower above its memory limit writes minForcedStepCount steps of its checkpoint after each entry, and one more for each
+// entryBytesPerForcedStep. A step has about 192 KiB of rows, so the checkpoint outpaces an import several times.
+const (
+	minForcedStepCount      = 2
+	entryBytesPerForcedStep = 32 << 10
+)
+
+// limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it. entryBytes is the
+// size of the entry that was just executed.
+func (s *Server) limitMemory(entryBytes int) {
 	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
 	limitBytes := s.memoryClaim.updateLimit(residentBytes, s.memoryLimitBytes)
 	s.shard.SetMemoryLimit(limitBytes)
@@ -253,7 +261,7 @@ func (s *Server) limitMemory() {
 	}
 	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
 		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
-		for !active.hasRows {
+		for range minForcedStepCount + entryBytes/entryBytesPerForcedStep {
 			s.writeCheckpointStep(active)
 		}
 	}

@@ -164,7 +164,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.measureEntry(data, calls, startTime)
 	}
 	s.publishStats(1)
-	s.limitMemory()
+	s.limitMemory(len(data))
 	if s.shard.GetTakenSplit() != nil {
 		s.handOverSplit()
 	}
