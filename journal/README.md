@@ -110,6 +110,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Operations
 
+- [A one-node ledger for a game's tests](sandbox.md)
 - [A consistent cut for backups](backup.md)
 - [Continuous backup](continuous-backup.md)
 - [A catalog for the continuous backup](backup-catalog.md)

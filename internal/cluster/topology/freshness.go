@@ -52,6 +52,9 @@ type freshnessTracker struct {
 // GetFreshness reports whether the node has caught up with the topology. It reads the clock, because the Agent may not have
 // run since the process was paused.
 func (a *Agent) GetFreshness() Freshness {
+	if a.options.Initial.GetSettings().GetSandbox() {
+		return FreshnessCurrent
+	}
 	value := Freshness(a.freshness.value.Load())
 	if value == FreshnessCurrent && int64(a.options.Runtime.MonotonicTime()) > a.freshness.expiryTime.Load() {
 		return FreshnessUnknown
