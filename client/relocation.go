@@ -14,8 +14,10 @@ import (
 const (
 	// adviceTag is the tag of FollowCluster, which is not in the call table.
 	adviceTag = 2
-	// returnDelay is the least time before the client returns to a node that it left in a failover, or tries again to reach its best node.
+	// returnDelay is the time before the client returns to a node that it left in a failover, or tries again to reach its best node.
 	returnDelay = 10 * time.Second
+	// returnWindowCount times NodeAdvice.move_within_ms replaces returnDelay if it is shorter.
+	returnWindowCount = 4
 )
 
 var errNodeIsStopping = errors.New("the node is stopping")
@@ -101,8 +103,12 @@ func (c *Client) planRelocation() {
 	case home.mustBeLeft():
 		c.scheduleRelocation(rand.N(window+1), 2*minDialStagger)
 	case best == home.address || best == home.advice.GetOwnAddress():
-	case best == c.relocation.leftAddress && c.getElapsedTime() < c.relocation.leftTime+returnDelay, window == 0, best == c.book.preferred:
+	case window == 0 || best == c.book.preferred:
 		c.scheduleRelocation(addJitter(returnDelay), returnDelay)
+	case best == c.relocation.leftAddress:
+		// The node may have a fault that only this client sees. The more the move gains, the shorter is the window, and so the wait.
+		remaining := c.relocation.leftTime + min(returnWindowCount*window, returnDelay) - c.getElapsedTime()
+		c.scheduleRelocation(max(0, remaining)+rand.N(window), min(window, returnDelay))
 	default:
 		c.scheduleRelocation(rand.N(window), min(window, returnDelay))
 	}
