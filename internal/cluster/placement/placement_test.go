@@ -84,6 +84,18 @@ func TestTwiceTheNodesCarryNearlyTwiceTheLoadWhateverTheShardCount(t *testing.T)
 	}
 }
 
+func TestSaturatedNodesThatCountAsSlowStillGiveUpHalfAShard(t *testing.T) {
+	m := newModel(t, listRacks(3, 3), 1, 1, 3)
+	m.uniformRate = 150_000
+	for index, location := range listRacks(3, 3) {
+		m.addNode(location, 1)
+		m.Nodes[index].IsHealthy = false
+	}
+	if m.settle(30); len(m.shards) != 2 || slices.Min(m.computeDemands()) == 0 {
+		t.Fatalf("%d shards and the demands %.2f, expected 2 shards and no idle node", len(m.shards), m.computeDemands())
+	}
+}
+
 func TestBusyShardIsSplitAtItsMedianUntilNoPartIsBusy(t *testing.T) {
 	m := newModel(t, listRacks(3, 3), 16, 1, 3)
 	m.uniformRate = 300_000
@@ -118,7 +130,7 @@ func TestNoShardIsSplitWhereThatCannotHelp(t *testing.T) {
 		"a hot slot has time left":  func(m *model) { m.hotRates[700], m.uniformRate = 55_000, 60_000 },
 		"splits are paused":         func(m *model) { m.hotRates[700], m.uniformRate, m.MaySplit = 90_000, 60_000, false },
 		"a replica's node is down": func(m *model) {
-			m.hotRates[700], m.uniformRate, m.Nodes[m.shards[0].nodes[1]-1].IsHealthy = 90_000, 60_000, false
+			m.hotRates[700], m.uniformRate, m.Nodes[m.shards[0].nodes[1]-1].CanTakeReplicas = 90_000, 60_000, false
 		},
 		"the shards are rather idle": func(m *model) { m.uniformRate = 200_000 },
 	} {

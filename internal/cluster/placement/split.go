@@ -66,10 +66,11 @@ func (p *planner) planSplit() {
 	}
 }
 
+// canSplit accepts a node that is not healthy: a saturated one counts as slow beside idle ones, and needs the split most.
 func (g *group) canSplit() bool {
 	return !g.IsTopology && g.canMoveFreely() && !g.IsCoolingDown && g.Load.findSplitPoint().share >= minSplitShare &&
 		!slices.ContainsFunc(g.replicas, func(r replica) bool {
-			return !r.node.canLead() || !r.node.CanTakeReplicas || len(r.node.shards) >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
+			return !r.node.IsActive || !r.node.CanTakeReplicas || len(r.node.shards) >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
 		})
 }
 
