@@ -17,6 +17,7 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
 func TestRestoreRepeatsFailedReadsOfTheArchive(t *testing.T) {
@@ -64,6 +65,9 @@ func TestRestoreRepeatsFailedReadsOfTheArchive(t *testing.T) {
 	old.waitUntilRestorable(location)
 	follower.stop()
 	requireNoError(t, old.Stop())
+	for _, mint := range mints {
+		requireNoError(t, backup.DiscardRequestLookup(old.ctx, location, mint.GetAction().RequestId))
+	}
 
 	var failureCount atomic.Int64
 	getOutageStartTime := sync.OnceValue(time.Now)

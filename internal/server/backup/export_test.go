@@ -133,6 +133,20 @@ func ReplaceRequestID(ctx context.Context, location string, oldID, newID []byte)
 	return replacedCount, err
 }
 
+// DiscardRequestLookup gives another ID to the history.RequestLookup that precedes the command with requestID, if there is one.
+// The command then needs a full search, as in an entry of an earlier release.
+func DiscardRequestLookup(ctx context.Context, location string, requestID []byte) error {
+	return editIncrements(ctx, location, func(increment *meridianv1.BackupIncrement) {
+		for _, log := range increment.Logs {
+			for _, entry := range log.Entries {
+				if bytes.Count(entry.Data, requestID) > 1 {
+					entry.Data = bytes.Replace(entry.Data, requestID, make([]byte, len(requestID)), 1)
+				}
+			}
+		}
+	})
+}
+
 type editedStream struct {
 	grpc.ClientStream
 	editReply func(*meridianv1.BackupReply)

@@ -15,7 +15,7 @@ import (
 )
 
 // prepareReusedID opens a session of account, and returns a mint with the same request ID. The leader
-// logs that mint, and its execution reads the session's record even if that is in the archive.
+// logs that mint. Without its logged lookup, its execution reads the session's record even if that is in the archive.
 func (c *testCluster) prepareReusedID(account uint64) *meridianv1.Request {
 	mint := client.NewTransaction(client.Party{Account: account}, "fund").MintMoney(account, 1, 1).Request()
 	open := &meridianv1.OpenSession{Location: account, RequestId: make([]byte, 16)}
@@ -63,6 +63,9 @@ func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	mintWithID(loggedID)
 	follower.stop()
 	requireNoError(t, old.Stop())
+	for _, requestID := range [][]byte{mint.GetAction().RequestId, loggedID} {
+		requireNoError(t, backup.DiscardRequestLookup(old.ctx, location, requestID))
+	}
 	// The leader does not log the repeat of an archived mint, so the second mint becomes one in the increments.
 	if count, err := backup.ReplaceRequestID(old.ctx, location, loggedID, archivedID); err != nil || count == 0 {
 		t.Fatalf("replaced %d request IDs with error %v, expected at least 1", count, err)
