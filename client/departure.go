@@ -6,7 +6,7 @@ const (
 	// retiredLinkInterval is the period at which a retired link is checked for calls.
 	retiredLinkInterval = 20 * time.Millisecond
 	// retiredLinkFactor multiplies Options.FailoverTimeout to give the longest life of a retired link, whose node is not pinged.
-	retiredLinkFactor = 10
+	retiredLinkFactor = 20
 )
 
 // handleStopNotice takes the notice of the node of source that it is about to stop. The client moves to another node, and

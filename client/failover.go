@@ -113,7 +113,7 @@ func (c *Client) startProbe(addresses []string, installLink func(*link)) {
 func (c *Client) probeAddresses(addresses []string, installLink func(*link)) {
 	dialed, err := c.dialAnyAddress(c.lifetime, addresses, outageDialStagger)
 	if err == nil {
-		err = dialed.exchangePing(c.options.FailoverTimeout)
+		err = dialed.exchangePing(c.getProbeTimeout())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -10,11 +10,15 @@ const (
 	// pingDelayDivisor divides Options.FailoverTimeout to give the silence after which the client pings.
 	pingDelayDivisor = 3
 	// unreachableFactor multiplies it to give the time for which a node may only report unreachable shards.
-	unreachableFactor = 3
+	unreachableFactor = 6
+	// probeFactor multiplies it to give the time in which a node must answer the first request of a new link.
+	probeFactor = 2
 	// The timeouts double with each recent suspicion, up to maxSuspicionShift times.
-	maxSuspicionShift    = 4
-	outageSuspicionShift = 3
-	suspicionResetDelay  = 5 * time.Second
+	maxSuspicionShift    = 5
+	outageSuspicionShift = 4
+	// They are reset after stableFactor times their present length, plus suspicionResetDelay.
+	stableFactor        = 3
+	suspicionResetDelay = 5 * time.Second
 )
 
 type suspicion uint8
@@ -48,6 +52,8 @@ type failureDetector struct {
 func (c *Client) getPingDelay() time.Duration {
 	return (c.silenceTimeout << c.recentSuspicionCount) / pingDelayDivisor
 }
+
+func (c *Client) getProbeTimeout() time.Duration { return probeFactor * c.options.FailoverTimeout }
 
 // observeCode takes the code of a response. A gateway can produce 1xx and 2xx codes without any shard.
 func (c *Client) observeCode(now time.Duration, code meridianv1.Code) {
@@ -87,7 +93,7 @@ func (c *Client) recordLiveness(now time.Duration) {
 
 // resetTimeoutsIfStable ends the doubling of the timeouts once the node has been neither suspect nor slow for a while.
 func (c *Client) resetTimeoutsIfStable(now time.Duration) {
-	if c.recentSuspicionCount > 0 && now-max(c.suspicionTime, c.slowTime) > unreachableFactor*(c.silenceTimeout<<c.recentSuspicionCount)+suspicionResetDelay {
+	if c.recentSuspicionCount > 0 && now-max(c.suspicionTime, c.slowTime) > stableFactor*(c.silenceTimeout<<c.recentSuspicionCount)+suspicionResetDelay {
 		c.recentSuspicionCount = 0
 	}
 }

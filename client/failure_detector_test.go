@@ -8,7 +8,7 @@ import (
 // A client with few calls runs checkLink only once its node is silent, so the check cannot be what shortens the timeouts.
 func TestTimeoutsRecoverWithoutACheckOfTheLink(t *testing.T) {
 	c := &Client{}
-	c.silenceTimeout = 400 * time.Millisecond
+	c.silenceTimeout = 200 * time.Millisecond
 	expected := c.getPingDelay()
 	c.recordOutage(time.Second)
 	if c.recordProgress(2 * time.Second); c.getPingDelay() <= expected {

@@ -40,7 +40,8 @@ type Options struct {
 	// request sets timeout_ms. The default is 30 s.
 	RequestTimeout time.Duration
 	// FailoverTimeout is how long the node may answer neither calls nor pings before the client tries
-	// another. Each client adds up to half of it as jitter. The default is 400 ms.
+	// another. Each client adds up to a quarter of it as jitter. The default is 200 ms, so that a client has
+	// left a paused node when its shards have new leaders.
 	FailoverTimeout time.Duration
 	// MaxPendingCount and MaxPendingBytes bound the calls that have no result yet. The defaults are
 	// 8,192 calls and 64 MiB. Session calls are exempt.
@@ -67,7 +68,7 @@ const maxDuration = 365 * 24 * time.Hour
 func (o *Options) applyDefaults() error {
 	o.Protocol = cmp.Or(o.Protocol, ProtocolFramed)
 	o.RequestTimeout = cmp.Or(o.RequestTimeout, 30*time.Second)
-	o.FailoverTimeout = cmp.Or(o.FailoverTimeout, 400*time.Millisecond)
+	o.FailoverTimeout = cmp.Or(o.FailoverTimeout, 200*time.Millisecond)
 	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 8192)
 	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
 	o.Retry.MinBackoff = cmp.Or(o.Retry.MinBackoff, 10*time.Millisecond)

@@ -49,7 +49,7 @@ func (c *Client) appendFollowRequest(batch []byte, target *link) []byte {
 
 // fetchAdvice sets the advice of a link that has no reader or writer yet. That stays nil if the node gives none.
 func (c *Client) fetchAdvice(dialed *link) error {
-	timer := time.AfterFunc(c.options.FailoverTimeout, dialed.cancel)
+	timer := time.AfterFunc(c.getProbeTimeout(), dialed.cancel)
 	defer timer.Stop()
 	err := dialed.stream.Send(c.appendFollowRequest(nil, dialed))
 	var batch meridianv1.ResponseBatch
@@ -181,7 +181,7 @@ func (c *Client) dialBetterNode(home *link, addresses []string) *link {
 	isStopping := home.isStopping
 	c.mutex.Unlock()
 	// Any node is better than one that stops.
-	if !isStopping && (dialed.exchangePing(c.options.FailoverTimeout) != nil || c.fetchAdvice(dialed) != nil || dialed.lifetime.Err() != nil) {
+	if !isStopping && (dialed.exchangePing(c.getProbeTimeout()) != nil || c.fetchAdvice(dialed) != nil || dialed.lifetime.Err() != nil) {
 		dialed.cancel()
 		return nil
 	}

@@ -103,7 +103,8 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 // answerPing makes the writer send an empty batch. A node that is cut off or catching up does not, so that
 // its callers treat it like one that is paused.
 func (e *exchange) answerPing() {
-	const maxPeerSilence = 150 * time.Millisecond
+	// That is over two heartbeats, and ends before an SDK first pings after a cut.
+	const maxPeerSilence = 60 * time.Millisecond
 	if isCatchingUp := e.gateway.options.IsCatchingUp; isCatchingUp != nil && isCatchingUp() {
 		return
 	}
