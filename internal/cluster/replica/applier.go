@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,6 +39,7 @@ type applyBatch struct {
 	locations  []wal.Location
 	lastIndex  uint64
 	totalBytes int64
+	isFollower bool
 }
 
 // addEntry adds entry, or only its location if isDeferred.
@@ -153,6 +155,9 @@ func (a *applier) applyBatch(batch *applyBatch) {
 			return
 		}
 		a.appliedIndex.Store(entry.Index)
+		if batch.isFollower {
+			runtime.Gosched()
+		}
 	}
 	a.appliedIndex.Store(batch.lastIndex)
 	a.backlogBytes.Add(-batch.totalBytes)
@@ -182,6 +187,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 		}
 	}
 	g.recordCommitTime(entries)
+	batch.isFollower = !g.isLeader()
 	batch.lastIndex = g.dispatched.index
 	batch.totalBytes += addedBytes
 	a.held.totalBytes += addedBytes
