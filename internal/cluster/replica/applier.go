@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"runtime"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,7 +38,6 @@ type applyBatch struct {
 	locations  []wal.Location
 	lastIndex  uint64
 	totalBytes int64
-	isFollower bool
 }
 
 // addEntry adds entry, or only its location if isDeferred.
@@ -155,9 +153,6 @@ func (a *applier) applyBatch(batch *applyBatch) {
 			return
 		}
 		a.appliedIndex.Store(entry.Index)
-		if batch.isFollower {
-			runtime.Gosched()
-		}
 	}
 	a.appliedIndex.Store(batch.lastIndex)
 	a.backlogBytes.Add(-batch.totalBytes)
@@ -187,7 +182,6 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 		}
 	}
 	g.recordCommitTime(entries)
-	batch.isFollower = !g.isLeader()
 	batch.lastIndex = g.dispatched.index
 	batch.totalBytes += addedBytes
 	a.held.totalBytes += addedBytes
