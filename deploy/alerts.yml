@@ -92,6 +92,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within a day."}
+      - alert: MeridianHistoryFillsTheDisk
+        expr: meridian_history_days_left > 0 and meridian_history_days_left < 30
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The history fills the disk of {{ $labels.instance }} in {{ $value | humanize }} days: give the nodes a redundant archive, or more disks."}
       - alert: MeridianSlowDisk
         expr: avg_over_time(meridian_wal_sync_seconds[5m]) > 0.02
         labels: {severity: ticket}

@@ -19,6 +19,7 @@ tests:
       - {series: 'meridian_archive_failing{instance="a"}', values: 0x80}
       - {series: 'meridian_archive_failures_total{instance="a"}', values: 0x40 1x39}
       - {series: 'meridian_disk_available_bytes{instance="a"}', values: 1000000x80}
+      - {series: 'meridian_history_days_left{instance="a"}', values: 0x40 31x40}
       - {series: 'meridian_wal_sync_seconds{instance="a"}', values: 0.001x80}
       - {series: 'meridian_requests_total{instance="a"}', values: 0+1000x80}
       - {series: 'meridian_requests_overloaded_total{instance="a"}', values: 0+1x80}
@@ -83,6 +84,7 @@ tests:
       - {series: 'meridian_archive_failing{instance="a"}', values: 1x80}
       - {series: 'meridian_archive_failures_total{instance="b"}', values: 0+15x80}
       - {series: 'meridian_disk_available_bytes{instance="a"}', values: 1000000-1000x80}
+      - {series: 'meridian_history_days_left{instance="a"}', values: 11x80}
       - {series: 'meridian_disk_full{instance="b"}', values: 1x80}
       - {series: 'meridian_wal_sync_seconds{instance="a"}', values: 0.05x80}
       - {series: 'meridian_slow{instance="a"}', values: 1x80}
@@ -107,6 +109,7 @@ tests:
           - {labels: '{alertname="MeridianClusterTimeUncertain", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianArchiveFailing", severity="ticket"}', value: 2}
           - {labels: '{alertname="MeridianDiskFillsWithinADay", severity="page"}', value: 2}
+          - {labels: '{alertname="MeridianHistoryFillsTheDisk", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianSlowDisk", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianSlowNode", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianHighLatency", severity="ticket"}', value: 1}

@@ -78,6 +78,16 @@ func formatBinary(binary *meridianv1.NodeBinary) string {
 	return strings.TrimSpace(fmt.Sprintf("%d %s", binary.LatestVersion, binary.Release))
 }
 
+// findFirstNodeToFill returns the live node with the fewest days of history left, or nil if none has an estimate.
+func findFirstNodeToFill(nodes []*meridianv1.NodeStatus) (first *meridianv1.NodeStatus) {
+	for _, node := range nodes {
+		if daysLeft := node.Usage.GetHistoryDaysLeft(); node.Live && daysLeft > 0 && (first == nil || daysLeft < first.Usage.HistoryDaysLeft) {
+			first = node
+		}
+	}
+	return first
+}
+
 func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	summary := fmt.Sprintf("available; every shard tolerates %d more failure(s)", status.FailuresTolerated)
 	if !status.Available {
@@ -97,6 +107,9 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	}
 	if status.Policy != nil {
 		fmt.Fprintln(table, describePolicy(status))
+	}
+	if node := findFirstNodeToFill(status.Nodes); node != nil {
+		fmt.Fprintf(table, "The history stays on the nodes, and fills the disk of node %d in about %.1f days.\n", node.Id, node.Usage.HistoryDaysLeft)
 	}
 	fmt.Fprintln(table, "\nNODE\tSTATE\tADDRESS\tMACHINE\tRACK\tSITE\tREPLICAS\tLEADERS\tCORES\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tBINARY")
 	for _, node := range status.Nodes {

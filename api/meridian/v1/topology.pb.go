@@ -271,6 +271,9 @@ type NodeUsage struct {
 	PendingClockStepNs int64 `protobuf:"varint,35,opt,name=pending_clock_step_ns,json=pendingClockStepNs,proto3" json:"pending_clock_step_ns,omitempty"`
 	// The error of the node's latest attempt to write to the archive, or empty if that succeeded.
 	ArchiveError string `protobuf:"bytes,32,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// The days until the history fills the disk, at its growth of the last day. It is 0 if the history does not grow, in the
+	// first two minutes of the process, and while a redundant archive takes it.
+	HistoryDaysLeft float32 `protobuf:"fixed32,33,opt,name=history_days_left,json=historyDaysLeft,proto3" json:"history_days_left,omitempty"`
 	// The processes that the node has refused in the last 10 minutes, because another process has their node ID.
 	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
 	// The nodes that this one reaches only through a third, because the link is cut, slow or lossy.
@@ -500,6 +503,13 @@ func (x *NodeUsage) GetArchiveError() string {
 		return x.ArchiveError
 	}
 	return ""
+}
+
+func (x *NodeUsage) GetHistoryDaysLeft() float32 {
+	if x != nil {
+		return x.HistoryDaysLeft
+	}
+	return 0
 }
 
 func (x *NodeUsage) GetDuplicateProcesses() []*DuplicateProcess {
@@ -2717,7 +2727,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x97\v\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xc3\v\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2748,7 +2758,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12.\n" +
 	"\x13time_uncertainty_ns\x18\" \x01(\x03R\x11timeUncertaintyNs\x121\n" +
 	"\x15pending_clock_step_ns\x18# \x01(\x03R\x12pendingClockStepNs\x12#\n" +
-	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
+	"\rarchive_error\x18  \x01(\tR\farchiveError\x12*\n" +
+	"\x11history_days_left\x18! \x01(\x02R\x0fhistoryDaysLeft\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +

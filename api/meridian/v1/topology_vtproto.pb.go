@@ -90,6 +90,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.TimeUncertaintyNs = m.TimeUncertaintyNs
 	r.PendingClockStepNs = m.PendingClockStepNs
 	r.ArchiveError = m.ArchiveError
+	r.HistoryDaysLeft = m.HistoryDaysLeft
 	r.DamagedStatesTotal = m.DamagedStatesTotal
 	r.Slowness = m.Slowness.CloneVT()
 	r.MatchesPeers = m.MatchesPeers
@@ -952,6 +953,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.ArchiveError != that.ArchiveError {
+		return false
+	}
+	if this.HistoryDaysLeft != that.HistoryDaysLeft {
 		return false
 	}
 	if this.TimeUncertaintyNs != that.TimeUncertaintyNs {
@@ -2461,6 +2465,14 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.HistoryDaysLeft != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.HistoryDaysLeft))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8d
 	}
 	if len(m.ArchiveError) > 0 {
 		i -= len(m.ArchiveError)
@@ -4822,6 +4834,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryDaysLeft != 0 {
+		n += 6
+	}
 	if m.TimeUncertaintyNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeUncertaintyNs))
 	}
@@ -6641,6 +6656,17 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 33:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDaysLeft", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.HistoryDaysLeft = float32(math.Float32frombits(v))
 		case 34:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimeUncertaintyNs", wireType)

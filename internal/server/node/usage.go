@@ -15,11 +15,13 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	usage.ArchiveError = p.archiver.GetLastError()
+	historySizes := map[uint32]uint64{}
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
 		for shardID, server := range served.core.Servers() {
 			shardStats := server.Stats()
 			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
+			historySizes[uint32(shardID)] = server.EstimateHistoryBytes()
 			usage.ReadsTotal += shardStats.ReadCount
 			if shardStats.IsSealed {
 				usage.Sealed, usage.SealedShards = true, append(usage.SealedShards, uint32(shardID))
@@ -37,6 +39,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.CpuNsTotal = uint64(readCPUTime())
 	if disk, err := vfs.Default.GetDiskUsage(p.config.DataDirectory); err == nil {
 		usage.DiskAvailableBytes = disk.AvailBytes
+		usage.HistoryDaysLeft = float32(p.archiver.EstimateDaysLeft(p.runtime.MonotonicTime(), historySizes, disk.AvailBytes))
 	}
 	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
 		var totalPageCount, residentPageCount uint64

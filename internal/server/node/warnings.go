@@ -9,6 +9,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 )
 
+// minHistoryDaysLeft is also the threshold of the alert MeridianHistoryFillsTheDisk.
+const minHistoryDaysLeft = 30
+
 // listUsageWarnings returns the warnings about the nodes' clocks, speed and archives.
 func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 	var waitingNodes []uint32
@@ -29,6 +32,10 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 		}
 		if cause := node.Usage.GetArchiveError(); cause != "" {
 			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
+		}
+		if daysLeft := node.Usage.GetHistoryDaysLeft(); daysLeft > 0 && daysLeft < minHistoryDaysLeft {
+			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d in about %.1f days: "+
+				"give all nodes a working --archive with --archive-redundant, or add disks or nodes", node.Id, daysLeft))
 		}
 	}
 	if len(waitingNodes) > 0 {

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	growthSampleInterval = time.Minute
+	// maxGrowthSampleCount covers a day, and so the daily peak.
+	maxGrowthSampleCount = int(day / growthSampleInterval)
+	minGrowthSampleCount = 2
+	// burstDivisor leaves the fastest twentieth of the samples, and at least one, to imports and other bursts.
+	burstDivisor = 20
+	day          = 24 * time.Hour
+)
+
+// GrowthMeter estimates when the history of a node's replicas fills its disk. The zero value is ready, and is safe for concurrent use.
+type GrowthMeter struct {
+	mutex      sync.Mutex
+	sampleTime time.Duration
+	// sizes has the size of each replica's history at sampleTime, by shard.
+	sizes map[uint32]uint64
+	// rates has the growth between consecutive samples, the oldest first. Those and bytesPerDay are in bytes a day.
+	rates       []float64
+	bytesPerDay float64
+}
+
+// EstimateDaysLeft takes the sizes of the histories at the monotonic time now, by shard, and keeps that map. It returns the
+// days in which they grow by availableBytes, or 0 if they do not grow or it has too few samples.
+func (m *GrowthMeter) EstimateDaysLeft(now time.Duration, sizes map[uint32]uint64, availableBytes uint64) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.sizes == nil {
+		m.sampleTime, m.sizes = now, sizes
+	} else if now-m.sampleTime >= growthSampleInterval {
+		m.addSample(now, sizes)
+	}
+	if m.bytesPerDay == 0 {
+		return 0
+	}
+	return float64(max(availableBytes, 1)) / m.bytesPerDay
+}
+
+func (m *GrowthMeter) addSample(now time.Duration, sizes map[uint32]uint64) {
+	var addedBytes uint64
+	for shard, sizeBytes := range sizes {
+		// The size of a new replica is not growth.
+		if previousBytes, isKnown := m.sizes[shard]; isKnown {
+			addedBytes += sizeBytes - min(sizeBytes, previousBytes)
+		}
+	}
+	m.rates = append(m.rates[max(0, len(m.rates)+1-maxGrowthSampleCount):], float64(addedBytes)*float64(day)/float64(now-m.sampleTime))
+	if m.sampleTime, m.sizes = now, sizes; len(m.rates) < minGrowthSampleCount {
+		return
+	}
+	ordinaryRates, sum := slices.Sorted(slices.Values(m.rates))[:len(m.rates)-max(1, len(m.rates)/burstDivisor)], 0.0
+	for _, rate := range ordinaryRates {
+		sum += rate
+	}
+	m.bytesPerDay = sum / float64(len(ordinaryRates))
+}
