@@ -15,6 +15,9 @@ const PageCapacity = 256
 
 const (
 	slotBytes = int64(unsafe.Sizeof(Slot{}))
+	// maxMovedSlotCount keeps a copy below 2 KiB. From that size Go uses a string instruction on x86, which is
+	// slow if the target overlaps the source within a cache line.
+	maxMovedSlotCount = 63
 	// An extension is its length, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
 	wideBytes   = 16
@@ -229,6 +232,9 @@ func (b *block) insertSlot(store *Store, index int) *Slot {
 func (b *block) removeSlot(store *Store, index int) (sum checksum, hadMarkBit bool) {
 	moved := store.slots.Get(b.slots)[index:]
 	sum, hadMarkBit = b.hashSlot(store, &moved[0]), moved[0].tag&markBit != 0
+	for ; len(moved) > maxMovedSlotCount; moved = moved[maxMovedSlotCount:] {
+		copy(moved[:maxMovedSlotCount], moved[1:])
+	}
 	copy(moved, moved[1:])
 	if b.slots.Length--; b.slots.Capacity > 2*b.slots.Length+16 {
 		b.resizeModified(store, b.getRecordCount())
