@@ -66,8 +66,8 @@ type accountState struct {
 
 	holds accountHolds
 
-	// nonContainers has a bit for each class of item IDs that is known to contain nothing. It is a cache
-	// that is not stored; see visitChildren.
+	// nonContainers has a bit for each class of item IDs that is known to contain nothing and to have no stored
+	// contents version. It is a cache that is not stored; see visitChildren.
 	nonContainers    uint64
 	itemCount        uint64
 	coveredItemCount uint32

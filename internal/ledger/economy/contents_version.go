@@ -33,6 +33,7 @@ func (a account) getContentsVersion(containerID uint64) uint64 {
 
 func (a account) incrementContentsVersion(containerID uint64) {
 	a.modify()
+	a.nonContainers &^= classifyItemID(containerID)
 	entry := paged.Record{Key: makeContentsKey(containerID), Amount: 1, Version: firstContentsVersion + 1}
 	if cursor, found := a.findEntry(entry.Key); found {
 		_, _, version, _, _ := cursor.Fields()
@@ -41,6 +42,15 @@ func (a account) incrementContentsVersion(containerID uint64) {
 	} else {
 		cursor.Insert(&entry, false)
 	}
+}
+
+// classifyVersionedContainers returns the union of classifyItemID of the items that have a stored contents version.
+func (a account) classifyVersionedContainers() (classes uint64) {
+	a.visitEntries(contentsKey, contentsKey, func(cursor paged.Cursor) bool {
+		classes |= classifyItemID(cursor.Key().Low)
+		return true
+	})
+	return classes
 }
 
 // setContentsVersions sets ContentsVersion in items, which are in ID order and not empty.

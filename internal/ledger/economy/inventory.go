@@ -94,7 +94,7 @@ func (a account) visitChildren(containerID uint64, visit func(itemID uint64) boo
 		}
 		containers |= classifyItemID(key.Low)
 	}
-	a.nonContainers = ^containers
+	a.nonContainers = ^(containers | a.classifyVersionedContainers())
 }
 
 // classifyItemID returns the bit of itemID in account.nonContainers.
@@ -166,7 +166,9 @@ func (a account) removeItem(cursor paged.Cursor, key paged.Key) {
 		a.coveredItemCount--
 	}
 	a.unlinkItem(key.High, key.Low)
-	a.deleteEntry(makeContentsKey(key.High))
+	if a.nonContainers&classifyItemID(key.High) == 0 {
+		a.deleteEntry(makeContentsKey(key.High))
+	}
 	a.itemCount--
 }
 
