@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand()}},
+		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand(), newSandboxCommand()}},
 		{"Operations:", []*cobra.Command{
 			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newPlacementCommand(), newSplitCommand(),
 			newFinalizeUpgradeCommand(),
