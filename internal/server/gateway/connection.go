@@ -27,6 +27,9 @@ const (
 	minTokenlessConnectionAge   = 2 * time.Second
 	// minClientHelloWait replaces minTokenlessConnectionAge until the ClientHello has arrived, which takes no round trip.
 	minClientHelloWait = 200 * time.Millisecond
+	// healthTimeoutFactor times Options.TokenTimeout is the idle timeout of a connection that carries health checks. At 130 s
+	// it is no usual interval between checks, with which the close would coincide.
+	healthTimeoutFactor = 13
 	// maxSharedPublicCallCount bounds the concurrent calls of all connections without a token, beyond one on each.
 	maxSharedPublicCallCount = 1024
 )
@@ -53,8 +56,9 @@ type clientConnection struct {
 	// tokenWait ends with ctx, or at the first valid token.
 	tokenWait    context.Context
 	endTokenWait context.CancelFunc
-	// tokenlessInputBytes belongs to the reader.
-	tokenlessInputBytes int
+	// tokenTimer closes the connection unless it has a token.
+	tokenTimer          *time.Timer
+	tokenlessInputBytes atomic.Int64
 	tokenlessCallCount  atomic.Int32
 	// hasPublicCall is set during the one call that is outside maxSharedPublicCallCount.
 	hasPublicCall atomic.Bool
@@ -90,9 +94,9 @@ func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
 		}
 	}
 	c.handshake = g.tokenlessConnections.AddConnection(closeIfTokenless)
-	timer := time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
+	c.tokenTimer = time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
 	context.AfterFunc(c.tokenWait, func() {
-		timer.Stop()
+		c.tokenTimer.Stop()
 		c.handshake.Release()
 	})
 	return c
@@ -109,6 +113,22 @@ func (c *clientConnection) acceptToken() {
 func (c *clientConnection) countTokenlessCall() {
 	if !c.hasToken.Load() && c.tokenlessCallCount.Add(1) > maxTokenlessCallCount {
 		_ = c.Close()
+	}
+}
+
+// keepHealthConnection postpones the timeout of a connection without a token, which a load balancer may reuse for ever.
+// It stays among the tokenless connections, so a new one can displace it.
+func (g *Gateway) keepHealthConnection(c *clientConnection) {
+	if !c.hasToken.Load() {
+		c.tokenTimer.Reset(healthTimeoutFactor * g.options.TokenTimeout)
+	}
+}
+
+// finishHealthCheck takes back the count of a call that holds no stream. Without any other, no input can be buffered.
+func (g *Gateway) finishHealthCheck(c *clientConnection) {
+	g.keepHealthConnection(c)
+	if !c.hasToken.Load() && c.tokenlessCallCount.Add(-1) == 0 {
+		c.tokenlessInputBytes.Store(0)
 	}
 }
 
@@ -132,13 +152,13 @@ func (c *clientConnection) Read(buffer []byte) (int, error) {
 	if c.hasToken.Load() {
 		return c.Socket.Read(buffer)
 	}
-	if c.tokenlessInputBytes >= maxTokenlessInputBytes {
+	if c.tokenlessInputBytes.Load() >= maxTokenlessInputBytes {
 		if <-c.tokenWait.Done(); c.ctx.Err() != nil {
 			return 0, net.ErrClosed
 		}
 	}
 	byteCount, err := c.Socket.Read(buffer)
-	c.tokenlessInputBytes += byteCount
+	c.tokenlessInputBytes.Add(int64(byteCount))
 	return byteCount, err
 }
 

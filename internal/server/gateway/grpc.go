@@ -75,6 +75,15 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 		if fullMethodName == meridianv1.Ledger_Call_FullMethodName {
 			serve, jsonHandler = func(_ any, call *grpcCall) error { return call.serveLedgerCall() }, g.handleCall
 		}
+		if fullMethodName == grpc_health_v1.Health_Check_FullMethodName {
+			serve = func(server any, call *grpcCall) error {
+				err := call.serveUnary(server, method.Handler)
+				if err == nil {
+					g.finishHealthCheck(getConnection(call.ctx))
+				}
+				return err
+			}
+		}
 		addMethod(grpc.StreamDesc{StreamName: method.MethodName}, serve)
 		g.httpRoutes.HandleFunc("POST "+fullMethodName, func(writer http.ResponseWriter, request *http.Request) {
 			g.serveAuthorized(g.methodRoles[fullMethodName], jsonHandler, writer, request)
@@ -173,6 +182,7 @@ func (s healthService) getHealth() *grpc_health_v1.HealthCheckResponse {
 func (s healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
 	var sent *grpc_health_v1.HealthCheckResponse
 	for {
+		s.gateway.keepHealthConnection(getConnection(stream.Context()))
 		if current := s.getHealth(); current.Status != sent.GetStatus() {
 			if err := stream.Send(current); err != nil {
 				return err

@@ -138,6 +138,8 @@ func serveJSONStream[Request, Batch proto.Message](
 		g.reportingCount.Add(1)
 		defer func() { time.AfterFunc(responseEndDelay, func() { g.reportingCount.Add(-1) }) }()
 		writer.Header().Set("Content-Type", "application/x-ndjson")
+		// nginx would otherwise hold back the records until its buffer is full.
+		writer.Header().Set("X-Accel-Buffering", "no")
 		controller := http.NewResponseController(writer)
 		failure = serve(httpRequest.Context(), request, func(batch Batch, reportProgress func()) error {
 			hasOutput = true

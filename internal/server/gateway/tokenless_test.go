@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -59,6 +60,27 @@ func TestHealthCheckHasASmallMessageLimit(t *testing.T) {
 	health := grpc_health_v1.NewHealthClient(dialGRPC(t, issueCredentials(cluster, meridianv1.Role_ROLE_READER), ""))
 	if _, err := health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 2000)}); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("health check of 2,000 bytes: %v, expected ResourceExhausted", err)
+	}
+}
+
+func TestHealthChecksKeepTheirConnection(t *testing.T) {
+	t.Parallel()
+	const tokenTimeout = 3 * time.Second
+	cluster, _ := startCluster(t, gateway.Options{TokenTimeout: tokenTimeout})
+	credentials := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
+	watch := mustSucceed(grpc_health_v1.NewHealthClient(dialGRPC(t, credentials, "")).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{}))
+	mustSucceed(watch.Recv())
+	health := grpc_health_v1.NewHealthClient(dialGRPC(t, credentials, ""))
+	localAddresses := map[string]bool{}
+	// The checks exceed the timeout, and the calls and the input that a connection without a token may have.
+	for end, count := time.Now().Add(tokenTimeout+time.Second), 0; time.Now().Before(end) || count < 300; count++ {
+		var used peer.Peer
+		mustSucceed(health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 900)}, grpc.Peer(&used)))
+		localAddresses[used.LocalAddr.String()] = true
+		time.Sleep(5 * time.Millisecond)
+	}
+	if len(localAddresses) != 1 || cluster.Nodes[0].Gateway.Stats().ConnectionCount != 2 {
+		t.Errorf("the checks used the connections %v, and %d are open; expected one, and that of the watch", localAddresses, cluster.Nodes[0].Gateway.Stats().ConnectionCount)
 	}
 }
 
