@@ -17,6 +17,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
 )
 
+const allowTLS12Usage = "also accept TLS 1.2 from clients, which Mono and Unity need"
+
 func newNodeCommand() *cobra.Command {
 	config := node.Config{Release: getRelease()}
 	var joinToken, memoryLimit, scrubRate, logLevel, logFormat string
@@ -67,6 +69,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")
 	flags.DurationVar(&config.Scrub.Interval, "scrub-interval", scrub.DefaultInterval, "pause before each pass over the stored files")
 	flags.BoolVar(&config.AcceptsClockSteps, "accept-clock-steps", false, "follow every step of the system clocks without an operator, as on a development machine that sleeps")
+	flags.BoolVar(&config.AllowsTLS12, "allow-tls12", false, allowTLS12Usage)
 	flags.StringVar(&config.ProfileAddress, "pprof-listen", "", "loopback HOST:PORT at which to serve /debug/pprof/")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

@@ -44,7 +44,7 @@ func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*N
 		NotBefore: validFrom, NotAfter: validUntil,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{identity.serverName, identity.formatNodeName(node), "localhost"},
+		DNSNames:    []string{identity.serverName, wire.FormatFramedServerName(identity.serverName), identity.formatNodeName(node), "localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 	}
 	if len(hosts) > 0 {
@@ -80,6 +80,14 @@ func (i *NodeIdentity) NewGatewayConfig() *tls.Config {
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// A node whose clock was reset to 1970 must still reach its peers.
 		Time: func() time.Time { return validFrom },
+	}
+}
+
+// AllowTLS12 makes a result of NewGatewayConfig also accept TLS 1.2, with forward secrecy and authenticated encryption only.
+func AllowTLS12(config *tls.Config) {
+	config.MinVersion = tls.VersionTLS12
+	config.CipherSuites = []uint16{
+		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
 	}
 }
 

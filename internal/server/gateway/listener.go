@@ -74,7 +74,7 @@ func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, htt
 		_ = socket.Close()
 		return
 	}
-	protocol := connection.ConnectionState().NegotiatedProtocol
+	protocol := wire.GetProtocol(connection.ConnectionState())
 	isFramed := protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports
 	if !isFramed {
 		socket.LimitUnsentBytes(maxKernelUnsentBytes)
@@ -122,7 +122,7 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 	if err := stream.Send(nil); err != nil {
 		return err
 	}
-	input := &inputCharge{gateway: g, ctx: ctx, acceptsReports: tlsConnection.ConnectionState().NegotiatedProtocol == wire.FramedProtocolWithUploadReports}
+	input := &inputCharge{gateway: g, ctx: ctx, acceptsReports: wire.GetProtocol(tlsConnection.ConnectionState()) == wire.FramedProtocolWithUploadReports}
 	stream.ChargeInput = input.setSize
 	if loop := g.selectEventLoop(); loop != nil {
 		loop.connectionCount.Add(1)

@@ -100,7 +100,7 @@ func (p *process) formCluster(ctx context.Context) error {
 		return err
 	}
 	defer peerListener.Close()
-	defer n.serveClients(clientListener, certificate.NewGatewayConfig())()
+	defer n.serveClients(clientListener, p.config.newGatewayTLS(certificate))()
 	go n.acceptPeers(ctx, peerListener, certificate.NewPeerServerConfig())
 	p.logger.Info(awaitingFormationMessage, "cluster", authority.ClusterID(), "address", p.location.ClientAddress)
 	state, err := n.awaitState(ctx)

@@ -250,7 +250,7 @@ func (p *process) start(ctx context.Context) error {
 	p.transport.Start()
 	go p.findPeers(ctx)
 	go p.awaitReplicas(ctx)
-	p.openGateway(certificate.NewGatewayConfig())
+	p.openGateway(p.config.newGatewayTLS(certificate))
 	go func() {
 		if err := p.gateway.Serve(clientListener); err != nil {
 			p.fail(err)

@@ -40,7 +40,9 @@ type SandboxOptions struct {
 	// ClientAddress and PeerAddress are free addresses.
 	ClientAddress, PeerAddress string
 	ShardCount                 uint32
-	Logger                     *slog.Logger
+	// AllowsTLS12 is that of Config.
+	AllowsTLS12 bool
+	Logger      *slog.Logger
 }
 
 // RunSandbox is Run for a new cluster of one node with one replica, whose clock the Sandbox service advances. A sole voter
@@ -61,7 +63,7 @@ func RunSandbox(ctx context.Context, options SandboxOptions) error {
 	return Run(ctx, Config{
 		Release: options.Release, DataDirectory: dataDirectory, ListenAddress: options.ClientAddress, PeerListenAddress: options.PeerAddress,
 		Machine: "sandbox", MemoryLimitBytes: sandboxMemoryLimitBytes, DeadNodeTimeout: topology.DefaultDeadNodeTimeout,
-		AcceptsClockSteps: true, Logger: options.Logger, isSandbox: true,
+		AcceptsClockSteps: true, AllowsTLS12: options.AllowsTLS12, Logger: options.Logger, isSandbox: true,
 	})
 }
 
