@@ -153,6 +153,9 @@ func (c *Client) replaceLink(next *link) {
 	c.hasConnected.Store(true)
 	c.router.invalidateRoutes()
 	c.resendCalls(now)
+	if c.table.pendingCount > 0 {
+		c.armTimer(now, now) // For the calls that have joined the backlog.
+	}
 	c.resumeSubscriptions()
 	go c.runLink(next)
 	next.wakeWriter()
