@@ -1,0 +1,185 @@
+package conformance
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+func (d *driver) waitUntilOn(node *scriptedNode) {
+	d.t.Helper()
+	waitUntil(d.t, "a connection to "+node.address, func() bool { return d.getAddress() == node.address })
+}
+
+// commitOn requires that a new action goes to node.
+func (c *scriptedCluster) commitOn(d *driver, node *scriptedNode) {
+	c.t.Helper()
+	call, received := d.submitRequest(newGrant(player)), c.receiveAttempt()
+	if received.sendSuccess(); received.node != node {
+		c.t.Fatalf("node %s got {%v}, expected node %s", received.node.address, received.Request, node.address)
+	}
+	call.expectCommit()
+}
+
+// connectToSeed returns a driver whose credentials have only the first node, and that has the advice of that node.
+func (c *scriptedCluster) connectToSeed(tested sdk, options clientOptions) *driver {
+	c.t.Helper()
+	advice := &meridianv1.NodeAdvice{Addresses: c.credentials.Addresses, MoveWithinMs: 100}
+	for _, node := range c.nodes {
+		node.setAdvice(advice)
+	}
+	c.credentials.Addresses = c.credentials.Addresses[:1]
+	options.CredentialsPath, options.FailoverTimeoutMs = saveCredentials(c.t, c.credentials), longTimeoutMs
+	d := connectDriver(c.t, tested, options)
+	c.commitOn(d, c.nodes[0])
+	return d
+}
+
+func TestMoveInterruptsNoCall(t *testing.T) {
+	t.Parallel()
+	for name, sendAway := range map[string]func(c *scriptedCluster, pending *attempt){
+		"is_stopping": func(_ *scriptedCluster, pending *attempt) {
+			sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+		},
+		"should_leave": func(c *scriptedCluster, _ *attempt) {
+			c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address}, ShouldLeave: true, MoveWithinMs: 100})
+		},
+		"better node": func(c *scriptedCluster, _ *attempt) {
+			advice := &meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100}
+			c.nodes[1].setAdvice(advice)
+			c.nodes[0].setAdvice(advice)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				c := startScriptedCluster(t, 2)
+				d := c.connectToSeed(tested, clientOptions{})
+				c.openSubscription(d)
+				call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
+				sendAway(c, pending)
+				subscribe := c.receiveSubscribe(100)
+				if subscribe.sendResponse(&meridianv1.Response{Timestamp: 100}); subscribe.node != c.nodes[1] {
+					t.Fatal("the subscription was resumed on the first node")
+				}
+				c.commitOn(d, c.nodes[1])
+				if pending.sendSuccess(); call.expectCommit().attemptCount != 1 {
+					t.Error("the pending call was sent again")
+				}
+				waitUntil(t, "the end of the first connection", func() bool { return c.nodes[0].closedCount.Load() == 1 })
+				if first, second := c.nodes[0].listFollowers()[0], c.nodes[1].listFollowers()[0]; !first.GetFollowCluster().EqualVT(second.GetFollowCluster()) {
+					t.Errorf("requests {%v} and {%v}, expected one client_key", first.Request, second.Request)
+				}
+			})
+		})
+	}
+}
+
+func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 2)
+		d := c.connectToSeed(tested, clientOptions{})
+		call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
+		sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+		d.waitUntilOn(c.nodes[1])
+		c.nodes[0].stopServing()
+		c.receiveRetry(pending, c.nodes[1]).sendSuccess()
+		call.expectCommit()
+	})
+}
+
+func TestClientStaysUnlessTheAdvisedNodeNamesItself(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 2)
+		d := c.connectToSeed(tested, clientOptions{})
+		c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
+		waitUntil(t, "a closed connection to the advised node", func() bool { return c.nodes[1].closedCount.Load() > 0 })
+		if c.commitOn(d, c.nodes[0]); len(c.nodes[1].listFollowers()) == 0 {
+			t.Error("the advised node was not asked")
+		}
+	})
+}
+
+func TestFailoverUsesAdvisedAddressesUnlessRoutingIsDisabled(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 2)
+		d := c.connectToSeed(tested, clientOptions{})
+		c.nodes[0].stopServing()
+		d.waitUntilOn(c.nodes[1])
+
+		c = startScriptedCluster(t, 2)
+		c.connectToSeed(tested, clientOptions{DisableRouting: true})
+		c.nodes[0].isDown.Store(true)
+		c.nodes[0].closeConnections()
+		waitUntil(t, "rounds of dials", func() bool { return c.nodes[0].connectionCount.Load() > 4 })
+		if count := c.nodes[1].connectionCount.Load(); count > 0 {
+			t.Errorf("%d connections to an address that is not configured, expected none", count)
+		}
+	})
+}
+
+func TestCallOutlastsAStaleAddress(t *testing.T) {
+	t.Parallel()
+	for name, getForeignAuthority := range map[string]func(c *scriptedCluster) *auth.Authority{
+		"another cluster": func(c *scriptedCluster) *auth.Authority { return startScriptedCluster(c.t, 0).authority },
+		"another formation": func(c *scriptedCluster) *auth.Authority {
+			copied := *c.authority
+			copied.FormationID = "second"
+			return &copied
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				c := startScriptedCluster(t, 1)
+				node := c.nodes[0]
+				c.authority.FormationID = "first"
+				node.setAuthority(c.authority)
+				call, first := c.connectDriver(tested, clientOptions{}).submitRequest(newGrant(player)), c.receiveAttempt()
+				node.setAuthority(getForeignAuthority(c))
+				node.closeConnections()
+				if waitUntil(t, "refused certificates", func() bool { return node.closedCount.Load() > 3 }); len(c.attempts) > 0 {
+					t.Fatal("the foreign node got a request")
+				}
+				node.setAuthority(c.authority)
+				c.receiveRetry(first, node).sendSuccess()
+				call.expectCommit()
+			})
+		})
+	}
+}
+
+func TestUnknownFieldsAreIgnored(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 1)
+		call, received := c.connectDriver(tested, clientOptions{}).submitRequest(newGrant(player)), c.receiveAttempt()
+		fields := protowire.AppendString(protowire.AppendTag(wire.AppendVarintField(nil, 1000, 1<<63), 1001, protowire.BytesType), "\xff")
+		fields = protowire.AppendFixed32(protowire.AppendTag(fields, 1002, protowire.Fixed32Type), 1)
+		fields = protowire.AppendFixed64(protowire.AppendTag(fields, 1003, protowire.Fixed64Type), 1)
+		response := encodeProto(&meridianv1.Response{Tag: received.Tag, Timestamp: 12})
+		requireNoError(t, received.stream.Send(wire.AppendElement(fields, fields, response)))
+		if result := call.expectCommit(); result.Timestamp != 12 || result.attemptCount != 1 {
+			t.Errorf("response {%v} after %d attempts, expected the timestamp 12 after 1", result.Response, result.attemptCount)
+		}
+	})
+}
+
+func TestSlowLargeResponseCausesNoFailover(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const failoverTimeoutMs, responseBytes = 1000, 5 << 20
+		c := startScriptedCluster(t, 2)
+		slowLink := startProxy(t, c.nodes[0].address)
+		c.credentials.Addresses[0], c.nodes[0].address = slowLink.address, slowLink.address
+		call, received := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: failoverTimeoutMs}).submitRequest(newGrant(player)), c.receiveAttempt()
+		// The response takes over three failover timeouts, and the answers to pings wait behind it.
+		slowLink.chunkDelay.Store(int64(20 * time.Millisecond))
+		response := encodeProto(&meridianv1.ResponseBatch{Responses: []*meridianv1.Response{{Tag: received.Tag}}})
+		requireNoError(t, received.stream.Send(protowire.AppendBytes(protowire.AppendTag(response, 1000, protowire.BytesType), make([]byte, responseBytes))))
+		if count := call.expectCommit().attemptCount; count != 1 {
+			t.Errorf("%d attempts, expected 1", count)
+		}
+	})
+}
