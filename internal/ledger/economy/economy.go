@@ -11,7 +11,6 @@ import (
 	"fmt"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
-	"github.com/dovetailforge/meridian/internal/base/memory/slab"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -101,12 +100,11 @@ func Open(config Config) (*Economy, error) {
 
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
 		residency: residency{limitBytes: config.MemoryLimitBytes},
-		accounts:  accountMap{states: *slab.NewAllocator[accountState](1)},
 	}
 	tracker.SetTable((*accountRows)(e))
 	e.evaluator.economy, e.committer.economy = e, e
 	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)
-	e.accounts.resize(minTableSize)
+	e.accounts.initialize()
 	if err := e.loadFences(); err != nil {
 		return nil, fmt.Errorf("economy: loading session fences: %w", err)
 	}
