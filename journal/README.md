@@ -61,6 +61,10 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Is one machine slower than with the first release?](one-machine-regression.md)
 - [Pacing entries, and the cost of each entry](batching.md)
 - [The apply path and memory](apply-path.md)
+- [What can leave the apply goroutine](output-stage.md)
+- [The cost of a follower](follower-batches.md)
+- [Pauses of the apply goroutine](apply-pauses.md)
+- [250,000 sells a second on one book](hot-book.md)
 - [Which tuning pays by itself?](tuning-alone.md)
 - [Followers that execute, or followers that apply the leader's changes](follower-deltas.md)
 - [Checkpoints, compactions and the collector under sustained load](background-work.md)
