@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -35,6 +37,10 @@ func newNodeCommand() *cobra.Command {
 				return fmt.Errorf("--memory-limit %q: expected a size such as 4GiB", memoryLimit)
 			}
 			config.MemoryLimitBytes = int64(limitBytes)
+			// An empty variable would otherwise put the node in a rack of its own for good.
+			if _, err := os.Stat(filepath.Join(config.DataDirectory, clusterdir.IdentityFileName)); err != nil && command.Flags().Changed("rack") && config.Rack == "" {
+				return errors.New("--rack is empty: expected the name of a rack or zone, or omit the flag to use the machine's name")
+			}
 			if config.DeadNodeTimeout < time.Second {
 				return fmt.Errorf("--dead-node-timeout %v: expected at least 1s", config.DeadNodeTimeout)
 			}
@@ -58,6 +64,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "HOST:PORT at which to serve other nodes (default the port after --listen)")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "HOST:PORT at which clients reach --listen (default its host, or this machine's name)")
 	flags.StringVar(&config.AdvertisedPeerAddress, "peer-advertise", "", "HOST:PORT at which nodes reach --peer-listen (default its host, or that of --advertise)")
+	flags.StringSliceVar(&config.CertificateHosts, "certificate-host", nil, "further names or IP addresses for the node's certificate, such as a load balancer's")
 	flags.StringVar(&config.Machine, "machine", "", "name of this machine (default its host name)")
 	flags.StringVar(&config.Rack, "rack", "", "name of this machine's rack or zone (default --machine)")
 	flags.StringVar(&config.Site, "site", "", "name of this rack's data center or region (default the one that the node last declared)")

@@ -282,6 +282,8 @@ type NodeUsage struct {
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
 	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	// The running peers that this node does not find at the client addresses that they advertise.
+	WrongAddresses []*WrongAddress `protobuf:"bytes,90,rep,name=wrong_addresses,json=wrongAddresses,proto3" json:"wrong_addresses,omitempty"`
 	// Set while leaders, clients and relayed frames avoid the node, because it is or was much slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// For the last second, the node has been caught up, has heard from most of its peers, and has not been much slower than they.
@@ -536,6 +538,13 @@ func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
 func (x *NodeUsage) GetObsoleteGroups() []uint32 {
 	if x != nil {
 		return x.ObsoleteGroups
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetWrongAddresses() []*WrongAddress {
+	if x != nil {
+		return x.WrongAddresses
 	}
 	return nil
 }
@@ -1191,9 +1200,11 @@ type ClusterSettings struct {
 	// Drawn at random when the first nodes form the cluster. Empty before that, and in a cluster of the first three releases.
 	FormationId string `protobuf:"bytes,6,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
 	// The cluster is that of `meridian sandbox`: it has one node and one replica, and ends with its process.
-	Sandbox       bool `protobuf:"varint,20,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sandbox bool `protobuf:"varint,20,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// The addresses that were given to `meridian init`. Every node's certificate is valid for their hosts.
+	ClientAddresses []string `protobuf:"bytes,21,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1275,6 +1286,73 @@ func (x *ClusterSettings) GetSandbox() bool {
 	return false
 }
 
+func (x *ClusterSettings) GetClientAddresses() []string {
+	if x != nil {
+		return x.ClientAddresses
+	}
+	return nil
+}
+
+type WrongAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	ClientAddress string                 `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongAddress) Reset() {
+	*x = WrongAddress{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongAddress) ProtoMessage() {}
+
+func (x *WrongAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongAddress.ProtoReflect.Descriptor instead.
+func (*WrongAddress) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WrongAddress) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *WrongAddress) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *WrongAddress) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type RestoreSource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The path of the backup on every initial node.
@@ -1295,7 +1373,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1385,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1398,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -1388,7 +1466,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1478,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1491,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -1503,7 +1581,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1593,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1606,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1619,7 +1697,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1709,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1722,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1671,7 +1749,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1761,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1774,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1736,7 +1814,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1826,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1839,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1870,7 +1948,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1960,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1973,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2062,7 +2140,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2152,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2165,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -2168,7 +2246,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2258,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2271,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2304,7 +2382,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2394,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2407,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -2577,7 +2655,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2667,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2680,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2649,7 +2727,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2739,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2752,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2727,7 +2805,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xc3\v\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x87\f\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2763,7 +2841,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
-	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x121\n" +
+	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12B\n" +
+	"\x0fwrong_addresses\x18Z \x03(\v2\x19.meridian.v1.WrongAddressR\x0ewrongAddresses\x121\n" +
 	"\bslowness\x18P \x01(\v2\x15.meridian.v1.SlownessR\bslowness\x12#\n" +
 	"\rmatches_peers\x18Q \x01(\bR\fmatchesPeers\x12\x1d\n" +
 	"\n" +
@@ -2813,7 +2892,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12/\n" +
 	"\x13configuration_index\x18\x03 \x01(\x04R\x12configurationIndex\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x10R\x04time\"\xa6\x02\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\"\xd1\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -2822,7 +2901,12 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
 	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\x12!\n" +
 	"\fformation_id\x18\x06 \x01(\tR\vformationId\x12\x18\n" +
-	"\asandbox\x18\x14 \x01(\bR\asandbox\"\xe7\x01\n" +
+	"\asandbox\x18\x14 \x01(\bR\asandbox\x12)\n" +
+	"\x10client_addresses\x18\x15 \x03(\tR\x0fclientAddresses\"_\n" +
+	"\fWrongAddress\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xe7\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
@@ -2980,7 +3064,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -2995,61 +3079,63 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*Topology)(nil),         // 10: meridian.v1.Topology
 	(*TopologyBranch)(nil),   // 11: meridian.v1.TopologyBranch
 	(*ClusterSettings)(nil),  // 12: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 13: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 14: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 15: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 16: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 17: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 18: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 19: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 20: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 21: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 22: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 23: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 24: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 25: meridian.v1.Credential
+	(*WrongAddress)(nil),     // 13: meridian.v1.WrongAddress
+	(*RestoreSource)(nil),    // 14: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 15: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 16: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 17: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 18: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 19: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 20: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 21: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 22: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 23: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 24: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 25: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 26: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	8,  // 1: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
-	5,  // 2: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
-	12, // 3: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	14, // 4: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	15, // 5: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	17, // 6: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	11, // 7: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
-	6,  // 8: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	13, // 9: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 10: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 11: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 12: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	16, // 13: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	15, // 14: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	7,  // 15: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	25, // 16: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 17: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 18: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	19, // 19: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 20: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	20, // 21: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 22: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	10, // 23: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	18, // 24: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	22, // 25: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	24, // 26: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	11, // 27: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	14, // 28: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	14, // 29: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	25, // 30: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	15, // 31: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	23, // 32: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 33: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	18, // 34: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	13, // 1: meridian.v1.NodeUsage.wrong_addresses:type_name -> meridian.v1.WrongAddress
+	8,  // 2: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
+	5,  // 3: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
+	12, // 4: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	15, // 5: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	16, // 6: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	18, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	11, // 8: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
+	6,  // 9: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
+	14, // 10: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 11: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 12: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 13: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	17, // 14: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	16, // 15: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	7,  // 16: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	26, // 17: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 18: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 19: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	20, // 20: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 21: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	21, // 22: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 23: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	10, // 24: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	19, // 25: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	23, // 26: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	25, // 27: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	11, // 28: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	15, // 29: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	15, // 30: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	26, // 31: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	16, // 32: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	24, // 33: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 34: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	19, // 35: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3058,7 +3144,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[21].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[22].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3078,7 +3164,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

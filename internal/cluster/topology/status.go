@@ -236,6 +236,7 @@ func (b *statusBuilder) addWarnings() {
 		if node.Live {
 			liveCount++
 			b.addNodeWarnings(node)
+			b.addAddressWarning(node)
 		} else {
 			b.addWarning("node %d (%s) does not answer: restart it, or remove it with `meridian node remove %d`", node.Id, node.Location.GetPeerAddress(), node.Id)
 		}

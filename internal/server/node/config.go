@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,6 +27,8 @@ type Config struct {
 	ListenAddress, PeerListenAddress string
 	// The advertised addresses default to the listeners', with the host name in place of a wildcard.
 	AdvertisedAddress, AdvertisedPeerAddress string
+	// CertificateHosts are further names and IP addresses for which the certificate is valid.
+	CertificateHosts []string
 	// Machine defaults to the host name, and Rack to Machine. They are fixed at the node's first start.
 	Machine, Rack string
 	// Site defaults to the one that the node last declared.
@@ -85,6 +88,12 @@ func (c *Config) resolve() (*meridianv1.NodeLocation, error) {
 		return nil, err
 	}
 	location.PeerAddress = cmp.Or(c.AdvertisedPeerAddress, buildAdvertisedAddress(peerHost, peerPort, advertisedHost))
+	if err := errors.Join(validateAdvertised("--advertise", location.ClientAddress), validateAdvertised("--peer-advertise", location.PeerAddress)); err != nil {
+		return nil, err
+	}
+	if location.ClientAddress == location.PeerAddress {
+		return nil, fmt.Errorf("--advertise and --peer-advertise are both %s: expected the addresses of two ports", location.PeerAddress)
+	}
 	location.Machine = cmp.Or(c.Machine, hostName)
 	location.Rack, location.Site = cmp.Or(c.Rack, location.Machine), c.Site
 	return location, topology.ValidateLocation(location)
@@ -110,6 +119,15 @@ func splitAddress(flagName, address string) (host string, port int, err error) {
 		return "", 0, fmt.Errorf("%s %q: expected HOST:PORT with a port from 1 to 65535", flagName, address)
 	}
 	return host, int(parsed), nil
+}
+
+// validateAdvertised refuses an address that names no single host.
+func validateAdvertised(flagName, address string) error {
+	host, _, err := splitAddress(flagName, address)
+	if parsed, parseError := netip.ParseAddr(host); err == nil && (host == "" || parseError == nil && (parsed.IsUnspecified() || parsed.IsMulticast())) {
+		return fmt.Errorf("%s %q: expected a host at which others can reach this node", flagName, address)
+	}
+	return err
 }
 
 func buildAdvertisedAddress(host string, port int, defaultHost string) string {

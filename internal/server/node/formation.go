@@ -91,7 +91,7 @@ func (p *process) formCluster(ctx context.Context) error {
 		joinArrivals: make(chan struct{}, 1), foundStates: make(chan topology.State, 1),
 		formation: topology.NewFormation(topology.State{Topology: identity.Topology}, fmt.Sprintf("%016x", rand.Uint64()), p.newJoinRequest(0, nil).CloneVT()),
 	}
-	certificate, err := authority.IssueNodeIdentity(firstNodeID, p.location.ClientAddress, p.location.PeerAddress)
+	certificate, err := authority.IssueNodeIdentity(firstNodeID, p.listCertificateHosts()...)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func Init(options InitOptions) (clusterID string, err error) {
 	}
 	state, err := topology.NewUnformedState(&meridianv1.ClusterSettings{
 		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
-		Restore: options.Restore, Sandbox: options.isSandbox,
+		Restore: options.Restore, Sandbox: options.isSandbox, ClientAddresses: options.Addresses,
 	}, credentials)
 	if err != nil {
 		return "", err

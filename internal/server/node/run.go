@@ -52,17 +52,18 @@ const (
 
 // process is a running node.
 type process struct {
-	config    Config
-	logger    *slog.Logger
-	identity  *meridianv1.NodeIdentity
-	location  *meridianv1.NodeLocation
-	authority *auth.Authority
-	verifier  *auth.Verifier
-	runtime   *platform.System
-	tracer    *tracing.Tracer
-	transport *transport.Transport
-	lineages  *lineage.Registry
-	addresses *addressBook
+	config         Config
+	logger         *slog.Logger
+	identity       *meridianv1.NodeIdentity
+	location       *meridianv1.NodeLocation
+	authority      *auth.Authority
+	verifier       *auth.Verifier
+	runtime        *platform.System
+	tracer         *tracing.Tracer
+	transport      *transport.Transport
+	lineages       *lineage.Registry
+	addresses      *addressBook
+	addressChecker addressChecker
 	// positions is nil on a system without shared memory.
 	positions *replica.SharedPositionStore
 	// cached is the topology that the node's files held at the start.
@@ -208,9 +209,14 @@ func (p *process) listen() (clientListener, peerListener net.Listener, err error
 	return clientListener, peerListener, nil
 }
 
+// listCertificateHosts starts with the node's client address.
+func (p *process) listCertificateHosts() []string {
+	return slices.Concat([]string{p.location.ClientAddress, p.location.PeerAddress}, p.identity.Topology.GetSettings().GetClientAddresses(), p.config.CertificateHosts)
+}
+
 func (p *process) start(ctx context.Context) error {
 	nodeID := platform.NodeID(p.identity.Node)
-	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.location.ClientAddress, p.location.PeerAddress)
+	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.listCertificateHosts()...)
 	if err != nil {
 		return err
 	}
@@ -250,6 +256,7 @@ func (p *process) start(ctx context.Context) error {
 	p.transport.Start()
 	go p.findPeers(ctx)
 	go p.awaitReplicas(ctx)
+	p.startAddressChecks(ctx, certificate.NewPeerClientConfig(0))
 	p.openGateway(p.config.newGatewayTLS(certificate))
 	go func() {
 		if err := p.gateway.Serve(clientListener); err != nil {

@@ -11,7 +11,7 @@ import (
 
 // measureUsage leaves at 0 the figures that the operating system does not provide.
 func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
-	usage.DuplicateProcesses = p.lineages.ListDuplicates()
+	usage.DuplicateProcesses, usage.WrongAddresses = p.lineages.ListDuplicates(), p.addressChecker.listWrongAddresses()
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	usage.ArchiveError = p.archiver.GetLastError()
