@@ -76,6 +76,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 - [Clients follow the cluster](client-steering.md)
 - [One admission controller](admission.md)
+- [The oldest request first, or a refusal at once](oldest-first.md)
 - [One tree of reservations](reservation-tree.md)
 - [Throughput and latency at saturation](saturation.md)
 - [Overload](overload.md)

@@ -19,7 +19,7 @@ const (
 // BacklogState is the part of a call that belongs to its Scheduler.
 type BacklogState struct {
 	// endTime is when the call leaves the backlog. It is 0 until the call first joins it.
-	endTime time.Duration
+	endTime, submitTime time.Duration
 	// IsDeferred is set while an attempt from the backlog is queued or sent. It must be sent as a deferred request.
 	IsDeferred bool
 }
@@ -32,22 +32,46 @@ func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endT
 // Such calls accumulate for the whole outage in every client. Retried together when it ends, they overload the
 // cluster, and new calls are refused with them. They are therefore sent as deferred requests, which a node serves from
 // spare capacity. A client's share of the node's queue follows the size of its backlog, so that all finish together.
+//
+// The oldest call is sent first. The calls of a failing group follow in the order of their backoffs, so that the old calls of a
+// shard that is still down do not keep the client from finding one that is back.
 type backlog struct {
-	retries retryQueue
+	// A call moves from retries to byAge once it is due and its group is not failing. There its entry has its submitTime.
+	retries, byAge retryQueue
 	// budget limits the retries while the outage lasts.
 	budget budget
 	// inFlightCount is the number of calls with IsDeferred.
 	inFlightCount int
-	// peakCount is the greatest length of retries since the backlog was last empty.
+	// peakCount is the greatest number of waiting calls since the backlog was last empty.
 	peakCount int
 }
 
 func (b *backlog) addRetry(added entry) {
-	if b.retries.entryCount+b.inFlightCount == 0 {
+	if b.isEmpty() {
 		b.peakCount = 0
 	}
 	b.retries.addEntry(added)
-	b.peakCount = max(b.peakCount, b.retries.entryCount)
+	b.peakCount = max(b.peakCount, b.retries.entryCount+b.byAge.entryCount)
+}
+
+func (b *backlog) isEmpty() bool { return b.retries.entryCount+b.byAge.entryCount+b.inFlightCount == 0 }
+
+// queueBacklogRetries queues the due calls of the backlog that its window and its budget admit.
+func (s *Scheduler) queueBacklogRetries(now time.Duration) (nextTime time.Duration) {
+	b := &s.backlog
+	for b.retries.entryCount > 0 {
+		index := b.retries.findNextGroup(now, &s.isFailing)
+		first := b.retries.groups[index][0]
+		if now < first.time || s.isFailing[first.group] {
+			break
+		}
+		b.retries.removeFirstEntry(index)
+		if state := s.options.Calls.FindWaitingCall(first.tag, first.attemptCount); state != nil {
+			first.time = state.submitTime
+			b.byAge.addEntry(first)
+		}
+	}
+	return min(s.queueRetries(&b.byAge, now, b), s.queueRetries(&b.retries, now, b))
 }
 
 // admitRetry implements limiter.
@@ -68,19 +92,22 @@ func (s *Scheduler) EndAttempt(ended *BacklogState) {
 	}
 }
 
-func (c *Call) isDelayedByOutage(now time.Duration) bool {
-	return c.LastCode == meridianv1.Code_CODE_NO_QUORUM || now-c.SubmitTime >= minBacklogAge && c.LastCode != meridianv1.Code_CODE_OVERLOADED
+// isDelayedByOutage includes an overload while the backlog lasts, so that the calls that it displaces keep their order too.
+func (b *backlog) isDelayedByOutage(delayed *Call, now time.Duration) bool {
+	return delayed.LastCode == meridianv1.Code_CODE_NO_QUORUM ||
+		now-delayed.SubmitTime >= minBacklogAge && (delayed.LastCode != meridianv1.Code_CODE_OVERLOADED || !b.isEmpty())
 }
 
 // AddToBacklog schedules the next attempt of delayed at retryTime, if that call belongs in the backlog.
 func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (isAdded bool) {
 	state := delayed.Backlog
-	if state.endTime == 0 && !delayed.IsSession && delayed.isDelayedByOutage(now) {
+	if state.endTime == 0 && !delayed.IsSession && s.backlog.isDelayedByOutage(&delayed, now) {
 		state.endTime = now + time.Duration(maxBacklogWaitFraction*float64(delayed.Deadline-now))
 	}
 	if !state.IsInBacklog(retryTime) {
 		return false
 	}
+	state.submitTime = delayed.SubmitTime
 	s.backlog.addRetry(delayed.makeEntry(retryTime))
 	s.budgetedRetries.addEntry(delayed.makeEntry(state.endTime))
 	return true

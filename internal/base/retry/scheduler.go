@@ -124,7 +124,7 @@ func (s *Scheduler) QueueRetriesForBatch(now time.Duration) {
 }
 
 func (s *Scheduler) queueLimitedRetries(now time.Duration) (nextTime time.Duration) {
-	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueRetries(&s.backlog.retries, now, &s.backlog))
+	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueBacklogRetries(now))
 }
 
 // limiter limits the rate of the retries in one queue.

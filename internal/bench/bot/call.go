@@ -114,6 +114,7 @@ func (c *call) HandleResult(result client.Result) {
 		if !c.Kind.IsRead() {
 			owner.status.UnknownCount++
 		}
+		c.IsOverloaded = result.Code == meridianv1.Code_CODE_OVERLOADED
 		c.finish(Unanswered, &meridianv1.Error{Code: result.Code, Message: result.Response().GetError().GetMessage()}, nil)
 	}
 }

@@ -29,8 +29,9 @@ const (
 const SampleBytes = 32
 
 const (
-	outcomeMask = 3
-	matchedFlag = 4
+	outcomeMask    = 3
+	matchedFlag    = 4
+	overloadedFlag = 8
 )
 
 // Sample is the timing of one call. Bots know nothing of shards, so they log what each call touched,
@@ -41,6 +42,8 @@ type Sample struct {
 	Outcome Outcome
 	// Matched is set for an order that had a fill.
 	Matched bool
+	// IsOverloaded is set for an Unanswered call whose last response was code 201.
+	IsOverloaded bool
 	// ItemCount is the number of checked-out items that an inventory read found.
 	ItemCount uint16
 	// IntendedTime is the call's tick in Unix nanoseconds. Latency runs from there to the final reply.
@@ -62,6 +65,9 @@ func (s *Sample) Encode(buffer *[SampleBytes]byte) {
 	if s.Matched {
 		buffer[1] |= matchedFlag
 	}
+	if s.IsOverloaded {
+		buffer[1] |= overloadedFlag
+	}
 	binary.LittleEndian.PutUint16(buffer[2:], s.ItemCount)
 	binary.LittleEndian.PutUint32(buffer[4:], uint32(min(max(s.Latency.Microseconds(), 0), math.MaxUint32)))
 	binary.LittleEndian.PutUint64(buffer[8:], uint64(s.IntendedTime))
@@ -73,7 +79,7 @@ func (s *Sample) Encode(buffer *[SampleBytes]byte) {
 
 func (s *Sample) decode(buffer *[SampleBytes]byte) {
 	s.Kind, s.Outcome = workload.Kind(buffer[0]), Outcome(buffer[1]&outcomeMask)
-	s.Matched = buffer[1]&matchedFlag != 0
+	s.Matched, s.IsOverloaded = buffer[1]&matchedFlag != 0, buffer[1]&overloadedFlag != 0
 	s.ItemCount = binary.LittleEndian.Uint16(buffer[2:])
 	s.Latency = time.Duration(binary.LittleEndian.Uint32(buffer[4:])) * time.Microsecond
 	s.IntendedTime = int64(binary.LittleEndian.Uint64(buffer[8:]))

@@ -63,6 +63,10 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		printRow("Network", "%.2f packets an action; round trip p50 %s, p99 %s",
 			r.PacketsPerAction, formatMilliseconds(r.RoundTripP50Ms), formatMilliseconds(r.RoundTripP99Ms))
 	}
+	if r.OverloadCommittedPerSecond != nil {
+		printRow("Overload", "%.0f committed/s; of the unanswered actions, the ledger refused %d with code 201 and left %d without that answer",
+			*r.OverloadCommittedPerSecond, r.OverloadedCount, r.UnansweredCount-r.OverloadedCount)
+	}
 	if r.HotBookPerSecond != nil {
 		printRow("Hot book", "%.0f sells/s, %.0f%% matched", *r.HotBookPerSecond, 100**r.HotBookMatchedFraction)
 	}

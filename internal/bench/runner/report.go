@@ -46,6 +46,7 @@ type Report struct {
 	CrossShardFraction float64          `json:"cross_shard_fraction"`
 	RejectedCount      int64            `json:"rejected_count"`
 	UnansweredCount    int64            `json:"unanswered_count"`
+	OverloadedCount    int64            `json:"overloaded_count"`
 	UnknownCount       int64            `json:"unknown_count"`
 	SubstitutedCount   int64            `json:"substituted_count"`
 	LostSessionCount   int64            `json:"lost_session_count"`
@@ -57,6 +58,7 @@ type Report struct {
 	ViolationCount   int64    `json:"violation_count"`
 	Violations       []string `json:"violations,omitempty"`
 
+	OverloadCommittedPerSecond  *float64 `json:"overload_committed_per_second,omitempty"`
 	HotBookPerSecond            *float64 `json:"hot_book_per_second,omitempty"`
 	HotBookMatchedFraction      *float64 `json:"hot_book_matched_fraction,omitempty"`
 	SettlementP99Ms             *float64 `json:"settlement_p99_ms,omitempty"`
@@ -155,6 +157,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 
 		CrossShardFraction: divide(total.CrossShardCount, actions.SucceededCount),
 		RejectedCount:      actions.RejectedCount, UnansweredCount: actions.Latency.Count - actions.SucceededCount - actions.RejectedCount,
+		OverloadedCount: actions.OverloadedCount, OverloadCommittedPerSecond: computeOverloadRate(w, total.CommitCounts),
 		UnknownCount: total.UnknownCount, SubstitutedCount: total.Status.SubstitutedCount,
 		LostSessionCount: total.Status.LostSessionCount, ErrorCounts: total.Status.ErrorCounts,
 		Operations: r.operations, ContinuousBackup: r.continuousBackup.getReport(),

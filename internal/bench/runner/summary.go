@@ -11,6 +11,7 @@ import (
 type tally struct {
 	Latency                                     histogram
 	SucceededCount, RejectedCount, MatchedCount int64
+	OverloadedCount                             int64
 	// PunctualCount counts the calls that succeeded by the end of the run plus the latency limit.
 	// Rates come from it, so that a backlog that drains later does not raise them.
 	PunctualCount int64
@@ -29,6 +30,9 @@ func (t *tally) add(sample *bot.Sample, isPunctual bool) {
 	case bot.Rejected:
 		t.RejectedCount++
 	default:
+		if sample.IsOverloaded {
+			t.OverloadedCount++
+		}
 		t.Latency.addInfinite()
 		return
 	}
@@ -39,6 +43,7 @@ func (t *tally) merge(other *tally) {
 	t.Latency.merge(&other.Latency)
 	t.SucceededCount += other.SucceededCount
 	t.RejectedCount += other.RejectedCount
+	t.OverloadedCount += other.OverloadedCount
 	t.MatchedCount += other.MatchedCount
 	t.PunctualCount += other.PunctualCount
 }

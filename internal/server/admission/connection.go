@@ -35,8 +35,10 @@ type Connection struct {
 	queuedCount atomic.Int32
 	// mainLane is the connection's lane with the number connectionLane, or nil. The queue's mutex guards changes.
 	mainLane atomic.Pointer[lane]
-	usage    usage
-	group    *ResponseGroup
+	// lastTurnWait is how long the request had waited that last left that lane, at lastTurnTime. The queue's mutex guards both.
+	lastTurnTime, lastTurnWait time.Duration
+	usage                      usage
+	group                      *ResponseGroup
 	// Owner is for the caller of Controller.TakeDueRequests.
 	Owner any
 }
@@ -144,6 +146,9 @@ func (c *Connection) chargeTicket(ticket *Ticket) {
 	c.addUsage(PoolInteractive, int64(ticket.costBytes))
 	c.addUsage(PoolResponses, int64(ticket.reservedBytes))
 	c.controller.keys.addCost(ticket.keyHash, ticket.costBytes)
+	if ticket.isInAgeShare {
+		c.credential.ageShareBytes.Add(int64(ticket.costBytes))
+	}
 	c.controller.limiter.addMeasurement(measurement{startedBytes: int64(ticket.costBytes)})
 }
 
@@ -152,6 +157,9 @@ func (c *Connection) CancelRequest(ticket *Ticket) {
 	c.unpublished[ticket.pool] -= int64(ticket.costBytes)
 	c.unpublished[PoolResponses] -= int64(ticket.reservedBytes)
 	c.controller.keys.addCost(ticket.keyHash, -ticket.costBytes)
+	if ticket.isInAgeShare {
+		c.credential.ageShareBytes.Add(-int64(ticket.costBytes))
+	}
 }
 
 // FinishRequest returns the charges of a request that started at startTime and that the cluster has answered. It

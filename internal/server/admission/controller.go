@@ -2,7 +2,8 @@
 //
 // One limit bounds the cost of the requests in flight, and follows their queueing delay (limit.go). The excess waits in
 // one queue (queue.go). Memory has fixed budgets (usage.go). All three are shared by one rule: the more a request's
-// credential, connection and key already hold, the earlier it is held back. journal/admission.md has the reasons.
+// credential, connection and key already hold, the earlier it is held back. Half of the limit goes to the oldest
+// requests instead (age.go). journal/admission.md has the reasons.
 //
 // The package starts no goroutine and reads only the injected clock, so it runs in the simulator.
 package admission
@@ -26,7 +27,13 @@ type Options struct {
 	Budgets Budgets
 	// Seed keeps callers from predicting which keys share a counter.
 	Seed uint64
+	// RecoveryTime is how long after NewController deferred requests share the limit of ordinary ones. After an outage of all
+	// nodes, the replay of their logs leaves no spare capacity, and the oldest calls would wait until it had ended.
+	RecoveryTime time.Duration
 }
+
+// NodeRecoveryTime is the Options.RecoveryTime of a node.
+const NodeRecoveryTime = time.Minute
 
 // Controller is the admission state of one node. It is safe for concurrent use.
 type Controller struct {
@@ -47,7 +54,7 @@ func NewController(options Options) *Controller {
 	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
 	c := &Controller{options: options}
 	c.limiter.initialize(options.ProcessorCount, options.GetTime())
-	c.queue.lanesByID = map[laneID]*lane{}
+	c.queue.lanesByID, c.queue.recoveryEndTime = map[laneID]*lane{}, options.GetTime()+options.RecoveryTime
 	return c
 }
 
@@ -113,6 +120,8 @@ type Ticket struct {
 	responseKind ResponseKind
 	// isMeasured is set if the latency says something about the cluster's queues.
 	isMeasured, isAction bool
+	// isInAgeShare is set if the cost was added to credential.ageShareBytes.
+	isInAgeShare bool
 }
 
 // Decision is what happens to a request.
@@ -126,6 +135,6 @@ const (
 	DecisionQueue
 	// DecisionRefuseBudget refuses a request whose class has no memory left for it.
 	DecisionRefuseBudget
-	// DecisionRefuseQueue refuses a request for which the queue has no memory left.
+	// DecisionRefuseQueue refuses a request for which the queue has no memory left, or that would expire in it.
 	DecisionRefuseQueue
 )

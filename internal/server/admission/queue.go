@@ -2,6 +2,7 @@ package admission
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -58,8 +59,10 @@ func (r *QueuedRequest) addQueueUsage(sign int32) {
 		pool = PoolQueued
 		r.Connection.queuedCount.Add(sign)
 	}
-	r.Connection.addUsage(pool, int64(sign)*int64(len(r.Encoded)+queuedOverheadBytes))
+	r.Connection.addUsage(pool, int64(sign)*r.getQueuedBytes())
 }
+
+func (r *QueuedRequest) getQueuedBytes() int64 { return int64(len(r.Encoded) + queuedOverheadBytes) }
 
 type laneID struct {
 	connection *Connection
@@ -69,12 +72,14 @@ type laneID struct {
 // lane holds requests in arrival order, and is never empty.
 type lane struct {
 	laneID
-	// credential and expiryTime, which is that of the first request, let a scan skip the lane with one cache miss.
-	credential *credential
-	expiryTime time.Duration
+	// credential and the times of the first request let a scan skip the lane with one cache miss.
+	credential              *credential
+	arrivalTime, expiryTime time.Duration
 	// sweepTime is when a request expires that is behind one with a later expiry, or 0. lastExpiryTime is the latest expiry.
 	sweepTime, lastExpiryTime time.Duration
-	requests                  []QueuedRequest
+	// turnEndTime is the arrival time up to which the present turn of a deferredLane lasts, or 0 between turns.
+	turnEndTime time.Duration
+	requests    []QueuedRequest
 	// chunk holds the latest encoded requests. It is only appended to, because requests that have left still refer to it.
 	chunk []byte
 }
@@ -98,6 +103,11 @@ type queue struct {
 	lanes []*lane
 	// lanesByID lacks each Connection.mainLane.
 	lanesByID map[laneID]*lane
+	// scannedCredentials holds those with waitStats.isInScan.
+	scannedCredentials []*credential
+	// isRecovering is true if the latest TakeDueRequests was before recoveryEndTime.
+	recoveryEndTime time.Duration
+	isRecovering    bool
 }
 
 // findLane returns the lane of connection with laneNumber, or nil.
@@ -124,7 +134,8 @@ func (q *queue) setLane(id laneID, value *lane) {
 func (q *queue) addRequest(laneNumber uint32, request *QueuedRequest) {
 	target := q.findLane(request.Connection, laneNumber)
 	if target == nil {
-		target = &lane{laneID: laneID{request.Connection, laneNumber}, credential: request.Connection.credential, expiryTime: request.getExpiryTime()}
+		target = &lane{laneID: laneID{request.Connection, laneNumber}, credential: request.Connection.credential}
+		target.arrivalTime, target.expiryTime = request.ArrivalTime, request.getExpiryTime()
 		q.lanes = append(q.lanes, target)
 		q.setLane(target.laneID, target)
 	}
@@ -188,7 +199,7 @@ func (c *Connection) admitContendedRequest(request *Request, ticket Ticket, enco
 	return Ticket{}, c.queueRequest(laneNumber, request, encoded, now)
 }
 
-// queueRequest adds a request to the connection's lane with laneNumber, if the queue has memory for it.
+// queueRequest adds a request to the connection's lane with laneNumber, if the queue has memory for it and can start it in time.
 func (c *Connection) queueRequest(laneNumber uint32, request *Request, encoded []byte, now time.Duration) Decision {
 	q, pool := &c.controller.queue, PoolQueued
 	if request.IsDeferred {
@@ -200,6 +211,9 @@ func (c *Connection) queueRequest(laneNumber uint32, request *Request, encoded [
 	queued := QueuedRequest{Request: *request, Connection: c, Encoded: encoded, ArrivalTime: now}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !request.IsDeferred && q.wouldExpire(&queued, laneNumber) {
+		return DecisionRefuseQueue
+	}
 	queued.addQueueUsage(1)
 	q.addRequest(laneNumber, &queued)
 	return DecisionQueue
@@ -210,13 +224,21 @@ func (c *Controller) HasQueuedRequests() bool {
 	return c.usage[PoolQueued].Load()+c.usage[PoolDeferred].Load() > 0
 }
 
+// CountLanes returns the number of lanes, with which the time of TakeDueRequests grows.
+func (c *Controller) CountLanes() int {
+	c.queue.mutex.Lock()
+	defer c.queue.mutex.Unlock()
+	return len(c.queue.lanes)
+}
+
 // TakeDueRequests appends to due the queued requests that start or expire now, until it has about maxCount. Those of one
-// turn of a connection are adjacent. Call it every millisecond or two while HasQueuedRequests is true.
+// turn of a connection are adjacent. Call it every few milliseconds while HasQueuedRequests is true.
 func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []QueuedRequest {
 	now, q := c.options.GetTime(), &c.queue
 	c.UpdateLimit(now)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.isRecovering = now < q.recoveryEndTime
 	// A lane that has had a turn moves to the end, where this loop meets it again.
 	keptCount, index := 0, 0
 	for ; index < len(q.lanes) && len(due) < maxCount; index++ {
@@ -225,17 +247,20 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 			due = current.takeExpiredRequests(due, now)
 		}
 		if now >= current.expiryTime || !c.isBlocked(current) {
-			due = c.serveLane(current, due, now, maxCount)
+			due = c.serveTurn(current, due, now, maxCount)
 		}
-		switch {
+		switch c.observeLane(current); {
 		case len(current.requests) == 0:
 			q.setLane(current.laneID, nil)
-		case len(due) > earlierCount && !due[len(due)-1].IsExpired:
+		case len(due) > earlierCount && !due[len(due)-1].IsExpired && current.turnEndTime == 0:
 			q.lanes = append(q.lanes, current)
 		default:
 			q.lanes[keptCount] = current
 			keptCount++
 		}
+	}
+	if index == len(q.lanes) {
+		c.finishScan(now)
 	}
 	q.lanes = slices.Delete(q.lanes, keptCount, index)
 	return due
@@ -244,7 +269,7 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 // isBlocked cheaply finds most of the lanes whose first request cannot start.
 func (c *Controller) isBlocked(waiting *lane) bool {
 	if waiting.number == deferredLane {
-		return c.usage[PoolInteractive].Load() >= c.limiter.getLimit(priorityDeferred)
+		return c.isDeferredLimitReached(waiting.credential, 0)
 	}
 	var keyBytes int64
 	if waiting.number >= firstKeyLane {
@@ -254,10 +279,36 @@ func (c *Controller) isBlocked(waiting *lane) bool {
 	if isBlocked {
 		c.limiter.markBinding(priorityOrdinary)
 	}
-	return isBlocked
+	return isBlocked && !c.hasCapacityByAge(waiting.credential, waiting.arrivalTime, 0)
 }
 
-// serveLane gives one turn to served. A request that has met another obstacle moves to the lane for that.
+func (c *Controller) isDeferredLimitReached(owner *credential, slackBytes int64) bool {
+	if !c.queue.isRecovering {
+		return c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred)
+	}
+	isReached := c.computeHeadroom(owner)+(reserveDivisor+scopeCount)*slackBytes <= 0
+	if isReached {
+		c.limiter.markBinding(priorityOrdinary)
+	}
+	return isReached
+}
+
+// serveTurn begins or continues the turn of served. That of deferred requests lasts for all that wait at its start, so a client's
+// share follows its backlog. If it meets the limit, the lane stays ahead of the others.
+func (c *Controller) serveTurn(served *lane, due []QueuedRequest, now time.Duration, maxCount int) []QueuedRequest {
+	for {
+		earlierCount := len(due)
+		if due = c.serveLane(served, due, now, maxCount); len(due) == earlierCount || served.number != deferredLane {
+			return due
+		}
+		if served.turnEndTime = cmp.Or(served.turnEndTime, now); len(served.requests) == 0 || served.arrivalTime >= served.turnEndTime {
+			served.turnEndTime = 0
+			return due
+		}
+	}
+}
+
+// serveLane starts one quantum of served. A request that has met another obstacle moves to the lane for that.
 func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Duration, maxCount int) []QueuedRequest {
 	for startedBytes := int64(0); len(served.requests) > 0 && startedBytes < quantumBytes && len(due) < maxCount; {
 		first := &served.requests[0]
@@ -274,13 +325,16 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 			if !first.IsExpired {
 				startedBytes += int64(first.Ticket.costBytes)
 			}
+			if served.number == connectionLane {
+				served.connection.lastTurnTime, served.connection.lastTurnWait = now, now-first.ArrivalTime
+			}
 			first.addQueueUsage(-1)
 			due = append(due, *first)
 		}
 		*first, served.requests = QueuedRequest{}, served.requests[1:]
 	}
 	if len(served.requests) > 0 {
-		served.expiryTime = served.requests[0].getExpiryTime()
+		served.arrivalTime, served.expiryTime = served.requests[0].ArrivalTime, served.requests[0].getExpiryTime()
 	}
 	return due
 }
@@ -294,7 +348,15 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 	case !request.IsDeferred:
 		request.Ticket.keyHash = c.hashKey(request.Key)
 		obstacle = connection.findObstacle(&request.Ticket, slackBytes)
-	case c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred),
+		if obstacle != noLane && obstacle != memoryLane && c.hasCapacityByAge(connection.credential, request.ArrivalTime, slackBytes) &&
+			!connection.isFlooding(request.Ticket.keyHash) {
+			obstacle = noLane
+		}
+		if obstacle == noLane {
+			request.Ticket.isInAgeShare = connection.credential.waits.isOld(request.ArrivalTime)
+			connection.credential.waits.startedBytes += request.getQueuedBytes()
+		}
+	case c.isDeferredLimitReached(connection.credential, slackBytes),
 		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
 		obstacle = deferredLane
 	default:

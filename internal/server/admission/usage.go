@@ -41,6 +41,9 @@ type usage [PoolCount]atomic.Int64
 type credential struct {
 	usage          usage
 	responseRatios [responseKindCount]responseRatio
+	// ageShareBytes is the cost of the requests in flight that were old when they started.
+	ageShareBytes atomic.Int64
+	waits         waitStats
 }
 
 // ResponseKind says what fills a large response. The sizes of each kind are estimated separately.

@@ -75,6 +75,8 @@ type Options struct {
 	FeedMemoryBytes int
 	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
 	ProcessorCount int
+	// RecoveryTime is that of admission.Options.
+	RecoveryTime time.Duration
 	// GetBatchLimit returns the batches a second at which the node is busy. The default is ComputeBatchLimit(1).
 	GetBatchLimit func() float64
 	// MinLinger is the least time that a response waits for the rest of its batch. Only tests set it.
@@ -132,7 +134,7 @@ func New(options Options) *Gateway {
 	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, MinSilence: minClientHelloWait, GetMaxCount: computeTokenlessConnectionLimit}
 	g.admission = admission.NewController(admission.Options{
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
-		Budgets: options.Budgets, Seed: rand.Uint64(),
+		Budgets: options.Budgets, Seed: rand.Uint64(), RecoveryTime: options.RecoveryTime,
 	})
 	g.classes = newReservationClasses(&options)
 	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]time.Duration{}, streams: map[*exchange]struct{}{}}

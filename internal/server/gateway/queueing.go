@@ -7,8 +7,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
-// releaseInterval is the time between two looks at the queue of admission.
-const releaseInterval = time.Millisecond
+// releaseInterval is the least time between two scans of the queue of admission. A scan visits every lane, so each lane
+// adds laneInterval, up to maxReleaseInterval.
+const releaseInterval, laneInterval, maxReleaseInterval = time.Millisecond, 4 * time.Microsecond, 5 * time.Millisecond
 
 // releaser schedules the start of queued requests.
 type releaser struct {
@@ -28,7 +29,7 @@ func (g *Gateway) runReleaser() {
 			return
 		}
 		for g.admission.HasQueuedRequests() && g.lifetime.Err() == nil {
-			time.Sleep(2 * releaseInterval)
+			time.Sleep(max(0, time.Duration(g.releaser.nextTime.Load())-g.options.Runtime.MonotonicTime()) + releaseInterval)
 			s.releaseRequests()
 		}
 	}
@@ -46,7 +47,8 @@ func (s *submission) endCycle() {
 func (s *submission) releaseRequests() {
 	const maxChunkCount = 16
 	g := s.gateway
-	g.releaser.nextTime.Store(int64(g.options.Runtime.MonotonicTime() + releaseInterval))
+	interval := min(releaseInterval+time.Duration(g.admission.CountLanes())*laneInterval, maxReleaseInterval)
+	g.releaser.nextTime.Store(int64(g.options.Runtime.MonotonicTime() + interval))
 	for range maxChunkCount {
 		s.dequeued = g.admission.TakeDueRequests(s.dequeued[:0], submitChunkCount)
 		for remaining := s.dequeued; len(remaining) > 0; {

@@ -199,11 +199,14 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		}
 	case admission.DecisionQueue:
 		s.hasQueuedRequests = true
+		s.traceArrival(request)
 	case admission.DecisionRefuseBudget:
 		s.overloadedCount++
+		s.traceArrival(request)
 		e.refuseRequest(request.Tag, budgetResponse)
 	case admission.DecisionRefuseQueue:
 		s.overloadedCount++
+		s.traceArrival(request)
 		e.refuseRequest(request.Tag, fullQueueResponse)
 	}
 }

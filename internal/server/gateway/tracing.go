@@ -3,8 +3,14 @@ package gateway
 import (
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/tracing"
 )
+
+// traceArrival records the arrival of a request that does not start at once, if it is a sampled action.
+func (s *submission) traceArrival(request *meridianv1.Request) {
+	s.gateway.options.Tracer.Record(tracing.MakeKey(request.GetAction().GetRequestId()), tracing.StageRetry, s.arrivalTime)
+}
 
 // traceStart records that the sampled action key, which has token, has passed admission at now.
 func (s *submission) traceStart(key tracing.Key, token uint64, now time.Duration) {

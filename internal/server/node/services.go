@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/audit"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/console"
@@ -25,7 +26,7 @@ func (p *process) openGateway(config *tls.Config) {
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer,
+		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer, RecoveryTime: admission.NodeRecoveryTime,
 		Adviser: steering.NewAdviser(p.location.ClientAddress, (&gatewayCache{core: p.core}).listGateways),
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.getPeerSilence, Logger: p.logger,

@@ -50,6 +50,8 @@ type Group struct {
 // Results counts the events of a Group.
 type Results struct {
 	SentCount, StartedCount, RefusedCount, FailedCount int
+	// ExpiredCount is the part of RefusedCount that had waited in the queue.
+	ExpiredCount int
 	// Latencies has an element for each call that succeeded.
 	Latencies Latencies
 	// FirstAttemptLatencies and QueueDelays have one for each that did so at its first attempt.

@@ -81,6 +81,7 @@ func (g *gateway) releaseRequests() {
 		case due.IsDeferred:
 			owner.sendResponse(released, meridianv1.Code_CODE_DEADLINE_EXCEEDED)
 		default:
+			owner.client.group.Results.ExpiredCount++
 			owner.sendResponse(released, meridianv1.Code_CODE_OVERLOADED)
 		}
 	}

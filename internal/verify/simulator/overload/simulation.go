@@ -24,11 +24,16 @@ type Simulation struct {
 
 // NewSimulation returns an idle cluster that serves capacity requests a second.
 func NewSimulation(seed uint64, capacity float64, baseLatency time.Duration) *Simulation {
+	return NewRestartedSimulation(seed, capacity, baseLatency, 0)
+}
+
+// NewRestartedSimulation is NewSimulation with gateways that have admission.Options.RecoveryTime.
+func NewRestartedSimulation(seed uint64, capacity float64, baseLatency, recoveryTime time.Duration) *Simulation {
 	s := &Simulation{Environment: environment.New(seed)}
 	s.Cluster = Cluster{environment: s.Environment, Capacity: capacity, BaseLatency: baseLatency}
 	for index := range s.gateways {
 		s.gateways[index] = &gateway{simulation: s, controller: admission.NewController(admission.Options{
-			GetTime: s.Now, ProcessorCount: 1, Seed: s.Random().Uint64(),
+			GetTime: s.Now, ProcessorCount: 1, Seed: s.Random().Uint64(), RecoveryTime: recoveryTime,
 		})}
 	}
 	return s

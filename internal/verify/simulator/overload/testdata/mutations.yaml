@@ -274,3 +274,33 @@
   file: internal/base/retry/backlog.go
   original: "retried.IsDeferred = true\n\tb.inFlightCount++"
   mutated: ""
+- name: oldest-first
+  test: TestSkewedConnectionsShareALargeDeficit
+  file: internal/server/admission/age.go
+  original: "return owner.waits.isOldest(arrivalTime) &&"
+  mutated: "return false &&"
+- name: age-share
+  test: TestFloodOfSeveralConnectionsDelaysNoLightOne
+  file: internal/server/admission/age.go
+  original: "< owner.usage[PoolInteractive].Load()/ageShareDivisor"
+  mutated: "< math.MaxInt64"
+- name: early-refusal
+  test: TestLastingOverloadIsRefusedAtOnce
+  file: internal/server/admission/age.go
+  original: "return laneWait > allowedWait/8 &&"
+  mutated: "return false &&"
+- name: early-refusal-spares-light-connections
+  test: TestFloodOfSeveralConnectionsDelaysNoLightOne
+  file: internal/server/admission/age.go
+  original: "return laneWait > allowedWait/8 &&"
+  mutated: "return"
+- name: recovery-time
+  test: TestOldestCallsDoNotWaitForTheWholeBacklog
+  file: internal/server/admission/queue.go
+  original: "q.isRecovering = now < q.recoveryEndTime"
+  mutated: "q.isRecovering = false"
+- name: backlog-by-age
+  test: TestLargeClientsServeTheirBacklogByAge
+  file: internal/base/retry/backlog.go
+  original: "first.time = state.submitTime"
+  mutated: "_ = state"

@@ -1,0 +1,41 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/server/admission"
+)
+
+// runOutage lets all shards refuse calls for outageDuration, and returns the longest wait of a call of groups.
+func runOutage(s *Simulation, outageDuration time.Duration, groups ...*Group) (longestWait time.Duration) {
+	for shard := range ShardCount {
+		s.Cluster.Faults[shard] = FaultNoQuorum
+	}
+	s.RunFor(outageDuration)
+	s.Cluster.Faults = [ShardCount]Fault{}
+	measureFor(s, 4*outageDuration, groups...)
+	for _, group := range groups {
+		longestWait = max(longestWait, group.Results.Latencies.GetPercentile(100))
+	}
+	return longestWait
+}
+
+// The cluster commits above the offered rate from the end of the outage on, so served by age no call waits much longer than the outage.
+func TestOldestCallsDoNotWaitForTheWholeBacklog(t *testing.T) {
+	t.Parallel()
+	const capacity, rate, outageDuration = saturatedRate, saturatedRate * 4 / 5, 5600 * time.Millisecond
+	s := NewRestartedSimulation(9, capacity, machineLatency, admission.NodeRecoveryTime)
+	players := addPlayers(s, rate)
+	players.Timeout = time.Minute
+	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, players), 2*outageDuration)
+}
+
+func TestLargeClientsServeTheirBacklogByAge(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 10 * time.Second
+	s := NewSimulation(19, saturatedRate, machineLatency)
+	groups := addSkewedPlayers(s, saturatedRate*2/5, time.Minute)
+	s.RunFor(3 * time.Second)
+	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, groups...), outageDuration+4500*time.Millisecond)
+}

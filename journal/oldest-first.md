@@ -1,0 +1,56 @@
+# The oldest request first, or a refusal at once
+
+## Problem
+
+Three machines that were offered 280,000 actions/s committed 206,000 and left 112,005 calls unanswered. On one quiet machine, a deficit of 3% for a few seconds at 240,000/s
+gave a median of 32 ms and a p99 of 4.7 s. [Admission](admission.md) starts the requests of whoever holds the least, which isolates a flood. But instances differ by a factor of
+270 in their rates, so the busiest bore the whole of any deficit, waited 2.5 s, were refused, and retried behind a token budget.
+
+In a lasting overload, every request was also copied into the queue and kept until it expired, although two thirds of them had no chance.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Strict arrival order | Not built. One flooding connection would make every player wait for 2.5 s. |
+| Busy connections count as equal, and a turn covers 50 ms of arrivals (8eb307d, [saturation.md](saturation.md)) | Not ported. Its longest wait in the first row below was 2.1 s, and light connections still leave the whole deficit to the busy ones, which carry about a third of `peak`. |
+| **Half of a credential's cost in flight goes to its oldest requests, and the rest is shared as before** | Chosen. Light connections keep half of the capacity in any flood, and no wait exceeds about twice that of arrival order. |
+| Queue requests undecoded, in batches (8eb307d) | Not ported. It makes cheaper what a refusal at once avoids. |
+| Refuse while the oldest request has waited too long | Not built. The queue would admit three times its capacity, then nothing, in turn. |
+| **Refuse if the credential's queue, at its measured rate, takes over three quarters of the allowed wait** | Chosen |
+
+The price: a connection that floods gets up to a sixth of the limit for its age, and many such connections half. Players of the same credential who need more than the rest now share the deficit.
+
+## Simulated
+
+Package `overload`, with two gateways.
+
+| Case | Before | After |
+|---|---|---|
+| A deficit of 10% for 8 s, with an eighth of the load on two connections: longest wait of those; of the others, s. Arrival order gives 0.9. | 8.6; 0.2 | 1.3; 1.3 |
+| A deficit of 25% for 2 s with Zipf rates: longest wait of the busiest; of the least delayed, s. Arrival order gives 0.67. | 2.2; 0.55 | 0.85; 0.81 |
+| Three times the capacity: calls a second of the two busiest connections, whose even share is 1,240 | 62 | 419 |
+| The same: requests that expired in the queue in 5 s | 374,735 | 31,987 |
+| Twenty connections flood the players' credential: p99 of the players' wait, ms | 46 | 49 |
+
+What failed on the way, all in that last case:
+
+| Variant | Result | Change |
+|---|---|---|
+| The half for age came on top of what old requests got by sharing | Players waited 1.3 s | It counts every request that has waited half as long as the oldest: 0.4 s |
+| Any request that had to queue was refused while the credential's queue was long | 19,364 refusals of players, who would have waited for 50 ms | Its own lane must be slow: none, and 49 ms |
+| Only a lane that is slow now counts | At three times the capacity, light connections emptied their lanes and were never refused, so the busiest got 130 calls a second | A lane's last wait counts for a while: 419. The variant of the first row gave them 1,374. |
+
+## The backlog of an outage
+
+The order of [outage-backlog.md](outage-backlog.md), measured again in the simulation. Each row adds one rule, and the cells are the longest wait in s.
+
+| Rule | 5.6 s without a quorum after a start, at 80% of the capacity | 10 s at 40%, with Zipf rates |
+|---|---|---|
+| Before, with the rules above | 28.0 | 17.1 |
+| In a node's first minute, deferred requests share the ordinary limit | 15.0 | 17.1 |
+| The SDK sends the oldest first | 12.2 | 15.2 |
+| Calls that are refused while a backlog lasts join it | 10.1 | 15.2 |
+| A turn of deferred requests lasts for all that wait | 10.3 | 14.1 |
+
+All four are kept. The reserved tokens of 8eb307d are not needed, because the SDK now knows which slots are failing. Its rule for saturated shards, by the age of the request ID, was not ported: real runs never confirmed it.
