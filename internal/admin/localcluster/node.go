@@ -44,10 +44,11 @@ type Node struct {
 	proxy, clientProxy         *proxy
 	syncDelay                  atomic.Int64
 
-	mutex    sync.Mutex
-	process  *process
-	paused   bool
-	isolated bool
+	mutex     sync.Mutex
+	process   *process
+	paused    bool
+	isolated  bool
+	arguments []string
 }
 
 // process is one run of a node.
@@ -96,9 +97,9 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 
 // Restart starts the process of a node that is not running. It does not wait until the node serves.
 func (n *Node) Restart() error {
-	command := exec.Command(n.cluster.getBinary(), n.buildArguments()...)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	command := exec.Command(n.cluster.getBinary(), n.buildArguments()...)
 	if n.process.isRunning() {
 		return fmt.Errorf("%s is already running with PID %d", n.Name, n.process.handle.Pid)
 	}
@@ -154,7 +155,14 @@ func (n *Node) buildArguments() []string {
 	if options.EnableProfiling {
 		arguments = append(arguments, "--pprof-listen", n.ProfileAddress)
 	}
-	return append(arguments, options.NodeArguments...)
+	return slices.Concat(arguments, options.NodeArguments, n.arguments)
+}
+
+// SetArguments replaces the flags that only this node gets, from its next start.
+func (n *Node) SetArguments(arguments ...string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.arguments = arguments
 }
 
 // PID returns the ID of the node's process, or 0 if it is not running.

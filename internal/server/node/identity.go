@@ -46,6 +46,10 @@ func Init(options InitOptions) (clusterID string, err error) {
 	if err != nil {
 		return "", err
 	}
+	// Every node would otherwise fail at its start.
+	if _, err := authority.IssueNodeIdentity(firstNodeID, options.Addresses...); err != nil {
+		return "", err
+	}
 	files, credentials, err := issueInitialCredentials(authority, options)
 	if err != nil {
 		return "", err
