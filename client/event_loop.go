@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
@@ -39,8 +38,6 @@ type loopLink struct {
 	connection *eventloop.Connection
 	// writeMutex keeps batches in order.
 	writeMutex sync.Mutex
-	// isFlushPending is set from the start of flushQueue's goroutine until the next batch is built.
-	isFlushPending atomic.Bool
 }
 
 // runOnEventLoop moves target to the client's event loop, and reports whether that was possible.
@@ -73,8 +70,8 @@ func (l *loopLink) HandleFrame(batch []byte) {
 func (l *loopLink) flushQueue() {
 	if l.client.options.Recorder == nil {
 		l.HandleWritable()
-	} else if !l.isFlushPending.Swap(true) {
-		go l.HandleWritable()
+	} else {
+		l.connection.ScheduleWrite(0)
 	}
 }
 
@@ -82,7 +79,6 @@ func (l *loopLink) flushQueue() {
 func (l *loopLink) HandleWritable() {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	l.isFlushPending.Store(false)
 	if !l.connection.IsCongested() && l.client.writeBatch(l.link) != nil {
 		l.connection.Close()
 	}

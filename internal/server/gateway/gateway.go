@@ -145,6 +145,7 @@ func New(options Options) *Gateway {
 	g.messageRate.getLimit = options.GetBatchLimit
 	g.initializeGRPC()
 	g.initializeHTTP()
+	growDescriptorTable()
 	g.startEventLoops()
 	context.AfterFunc(g.lifetime, g.queries.close)
 	if options.Notifications != nil {
