@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// intervalUnit is just under a millisecond. Rounds of whole milliseconds would keep their phase to the kernel's tick, at which
+	// a CPU profile takes its samples, so it would see only some parts of a round.
+	intervalUnit = 990 * time.Microsecond
 	// MaxInterval bounds a round. A forwarded action on two shards waits for two and a half rounds on average.
 	MaxInterval = 8 * time.Millisecond
 	// minInterval is the shortest round. Below it, the timers would cost more than they save.
@@ -41,14 +44,14 @@ type Tuning struct {
 
 // ComputeInterval returns the length of a round on a node with peerCount peers, or 0 if it is idle.
 //
-// The interval at full load is a whole number of milliseconds, so that similar machines agree on it. At a lower load it is halved
+// The interval at full load is a multiple of intervalUnit, so that similar machines agree on it. At a lower load it is halved
 // until it fits, so that such a node still sends at each PhaseSend of the others.
 func (t Tuning) ComputeInterval(peerCount int, callsPerSecond float64) time.Duration {
 	writeCount := time.Duration(peerCount + consensusWriteCount)
 	interval := t.LoadedInterval
 	if interval == 0 {
 		interval = writeCount * time.Second / time.Duration(writesPerProcessor*max(t.ProcessorCount, 1))
-		interval = min(max(interval.Round(time.Millisecond), time.Millisecond), MaxInterval)
+		interval = min(max(interval.Round(intervalUnit), intervalUnit), MaxInterval.Truncate(intervalUnit))
 	}
 	if t.IsAlwaysLoaded {
 		return interval

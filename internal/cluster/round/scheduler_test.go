@@ -13,6 +13,9 @@ import (
 // timerTolerance covers the median delay of a simulated task.
 const timerTolerance = 300 * time.Microsecond
 
+// unit is that of the default intervals.
+const unit = 990 * time.Microsecond
+
 func newScheduler(e *environment.Environment, id platform.NodeID, tuning round.Tuning) *round.Scheduler {
 	scheduler := round.NewScheduler(round.Options{Runtime: e.AddNode(id).Start(), GetClusterTime: e.WallTime, Tuning: tuning})
 	scheduler.SetPeerCount(11)
@@ -52,9 +55,9 @@ func TestIntervalFollowsProcessorsPeersAndLoad(t *testing.T) {
 		callsPerSecond            float64
 		expected                  time.Duration
 	}{
-		{8, 2, 0, 0}, {8, 2, 1000, 0}, {8, 2, 3000, 500 * time.Microsecond}, {8, 2, 1e6, 2 * time.Millisecond},
-		{64, 2, 1e6, time.Millisecond}, {8, 11, 500, 0}, {8, 11, 4000, 1500 * time.Microsecond}, {8, 11, 1e6, 3 * time.Millisecond},
-		{3, 11, 1e6, round.MaxInterval}, {8, 47, 1e6, round.MaxInterval}, {0, 1000, 1e6, round.MaxInterval},
+		{8, 2, 0, 0}, {8, 2, 1000, 0}, {8, 2, 3000, unit / 2}, {8, 2, 1e6, 2 * unit}, {64, 2, 1e6, unit},
+		{8, 11, 500, 0}, {8, 11, 4000, 3 * unit / 2}, {8, 11, 1e6, 3 * unit},
+		{3, 11, 1e6, 8 * unit}, {8, 47, 1e6, 8 * unit}, {0, 1000, 1e6, 8 * unit},
 	} {
 		if actual := (round.Tuning{ProcessorCount: test.processorCount}).ComputeInterval(test.peerCount, test.callsPerSecond); actual != test.expected {
 			t.Errorf("%+v: interval %v", test, actual)
@@ -63,7 +66,7 @@ func TestIntervalFollowsProcessorsPeersAndLoad(t *testing.T) {
 }
 
 func TestPeerWritesAreBoundedAtAnyLoad(t *testing.T) {
-	const maxWritesPerSecond = 8000
+	const maxWritesPerSecond = 8100
 	for peerCount := 1; peerCount <= 64; peerCount++ {
 		for callsPerSecond := 100.0; callsPerSecond < 1e6; callsPerSecond *= 1.1 {
 			// A call or a packet causes at most one frame.
@@ -98,8 +101,8 @@ func TestNothingWaitsBeforeOrAfterALoad(t *testing.T) {
 		t.Fatal("the node is still idle after 5 ms of load")
 	}
 	applyLoad(e, scheduler, 200, time.Second)
-	if e.RunFor(300 * time.Millisecond); scheduler.GetInterval() != 3*time.Millisecond {
-		t.Fatalf("interval %v after a stall, expected 3ms", scheduler.GetInterval())
+	if e.RunFor(300 * time.Millisecond); scheduler.GetInterval() != 3*unit {
+		t.Fatalf("interval %v after a stall, expected %v", scheduler.GetInterval(), 3*unit)
 	}
 	e.RunFor(2 * time.Second)
 	expectIdle(scheduler)
