@@ -26,6 +26,19 @@ func enableDirectIO(file vfs.File) (device BlockDevice, isEnabled bool) {
 	return systemDevice{file}, true
 }
 
+// allocateFile extends the empty file to sizeBytes of allocated blocks that read as zeros, without writing them. The error is
+// errors.ErrUnsupported if its file system cannot.
+func allocateFile(file vfs.File, sizeBytes int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	for {
+		if err := unix.Fallocate(int(file.Fd()), 0, 0, sizeBytes); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+}
+
 func evictSystemPages(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return nil

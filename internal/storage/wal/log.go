@@ -68,8 +68,8 @@ type Stats struct {
 // the last frame can be torn: an invalid frame that is followed by a later one is corruption.
 //
 // Segments are filled with zeros before use, or recycled, by a second queue. A sync therefore changes no
-// file metadata, and a full disk fails the preparation of a segment instead of a write. Records then wait,
-// unacknowledged, until there is space. Any other I/O error is passed to Runtime.Fatal.
+// file metadata, except while the log grows fast, and a full disk fails the preparation of a segment instead of a write.
+// Records then wait, unacknowledged, until there is space. Any other I/O error is passed to Runtime.Fatal.
 //
 // All methods are safe for concurrent use. Only Read blocks.
 type Log struct {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,9 @@ const (
 	keptSpareCount   = 16
 	freeSpaceDivisor = 16
 	zeroFillBytes    = 256 << 10
+	// A log that grows faster than maxZeroFillBytesPerSecond gets segments that are only allocated. Their first use makes each
+	// sync half as slow again, but zeros would double the bytes that the disk takes. See journal/log-segment-allocation.md.
+	maxZeroFillBytesPerSecond = 24 << 20
 )
 
 // segmentPool prepares the segments after the one being written, and recycles or deletes released ones.
@@ -40,6 +44,8 @@ type segmentPool struct {
 	// current is the segment being written, and firstNeeded the oldest one that is not released.
 	current, firstNeeded uint64
 	isDiskFull           bool
+	// acquireTime is the MonotonicTime at which current began, and fillTime how long the segment before it lasted, or 0.
+	acquireTime, fillTime time.Duration
 }
 
 func listSegments(options Options) (*segmentPool, error) {
@@ -70,7 +76,7 @@ func (p *segmentPool) getPath(number uint64) string {
 }
 
 func (p *segmentPool) start(current uint64) {
-	p.current = current
+	p.current, p.acquireTime = current, p.options.Runtime.MonotonicTime()
 	p.queue = p.options.Runtime.NewQueue("wal-segments")
 	p.queue.Post(p.maintainFiles)
 }
@@ -89,7 +95,8 @@ func (p *segmentPool) acquire(number uint64) (isReady, isDiskFull bool) {
 	if number > p.last {
 		return false, p.isDiskFull
 	}
-	p.current = number
+	now := p.options.Runtime.MonotonicTime()
+	p.current, p.acquireTime, p.fillTime = number, now, now-p.acquireTime
 	p.queue.Post(p.maintainFiles)
 	return true, false
 }
@@ -167,8 +174,19 @@ func (p *segmentPool) retireSegment(isRecycled bool) error {
 	return nil
 }
 
+func (p *segmentPool) isGrowingFast() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fillTime > 0 && p.fillTime.Seconds()*maxZeroFillBytesPerSecond < float64(p.options.SegmentBytes)
+}
+
 func (p *segmentPool) createSegment() error {
 	err := p.createFile(p.getPath(p.last+1), func(file vfs.File) error {
+		if p.isGrowingFast() {
+			if err := allocateFile(file, p.options.SegmentBytes); !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
+		}
 		file = bypassPageCache(file)
 		zeros := resizeBlocks(nil, int(min(zeroFillBytes, p.options.SegmentBytes)))
 		for remaining := p.options.SegmentBytes; remaining > 0; remaining -= int64(len(zeros)) {
