@@ -86,7 +86,8 @@ func (f *fence) addDependents(incarnation uint64, planCount int) {
 	if index < 0 {
 		f.dependents = append(f.dependents, dependentCount{incarnation, planCount})
 	} else if f.dependents[index].planCount += planCount; f.dependents[index].planCount == 0 {
-		f.dependents = slices.Delete(f.dependents, index, index+1)
+		last := len(f.dependents) - 1
+		f.dependents[index], f.dependents = f.dependents[last], f.dependents[:last]
 	}
 }
 

@@ -37,7 +37,7 @@ func getUsedParts(c *command.Command) (parts accountParts) {
 	for index := range c.Operations {
 		operation := &c.Operations[index]
 		if operation.Type.Has(command.UsesItems) {
-			parts |= partItems | partIndex | partFence
+			return partItems | partIndex | partFence
 		}
 		if operation.Type.Has(command.UsesIndex) || operation.Type.Has(command.UsesWallet) && operation.Asset != command.MarketCurrency {
 			parts |= partIndex

@@ -26,6 +26,8 @@ type vote struct {
 	// shipments lists the operations that send items to another account.
 	shipments []shipment
 	cargo     []cargoItem
+	// nextShipment is the index in shipments that findShipment tries first.
+	nextShipment int
 	// placements holds each depth at which the first item of an operation's shipment comes to lie.
 	placements []operationValue
 	// movedItemCount counts the items that moved inside an account or were burned with their contents, contents included.
@@ -94,7 +96,7 @@ func (v *vote) reset() {
 	v.cargo = v.cargo[:0]
 	v.placements = v.placements[:0]
 	v.acceptedMoney = v.acceptedMoney[:0]
-	v.movedItemCount = 0
+	v.movedItemCount, v.nextShipment = 0, 0
 }
 
 // AppendVote appends what the other shards of the command need to know from a yes vote.
@@ -201,19 +203,20 @@ func appendList[Element any](list *[]Element, added []Element) {
 
 // findShipment returns the cargo of operation.
 func (v *vote) findShipment(operation int32) []cargoItem {
-	low, high := 0, len(v.shipments)
-	for low < high {
-		switch middle := (low + high) >> 1; {
-		case v.shipments[middle].operation < operation:
-			low = middle + 1
-		case v.shipments[middle].operation > operation:
-			high = middle
-		default:
-			return v.cargo[v.shipments[middle].start:v.shipments[middle].end]
+	// The shipments are usually visited in order.
+	index := v.nextShipment
+	if index >= len(v.shipments) {
+		index = 0
+	}
+	if index == len(v.shipments) || v.shipments[index].operation != operation {
+		var found bool
+		index, found = slices.BinarySearchFunc(v.shipments, operation, func(sent shipment, operation int32) int { return cmp.Compare(sent.operation, operation) })
+		if !found {
+			panicInvariant("no vote has the items of operation %d", operation)
 		}
 	}
-	panicInvariant("no vote has the items of operation %d", operation)
-	return nil
+	v.nextShipment = index + 1
+	return v.cargo[v.shipments[index].start:v.shipments[index].end]
 }
 
 // visitShipment calls visit for each item that operation sends, each after its container, given the container and the

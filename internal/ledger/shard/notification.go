@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
@@ -58,8 +57,10 @@ func (n *notifier) notifyHolders(holders []economy.Holder, record *meridianv1.Tr
 			LeaseEnded: accountEffects[0].Type == meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED,
 		}
 		added := Notification{Session: holder.Session, Account: holder.Account, Position: ordering.Position{Timestamp: record.Timestamp, TransactionID: record.TransactionId}}
-		if n.message.SizeVT() <= maxNotificationBytes {
-			added.Body = codec.AppendProto(nil, &n.message)
+		if sizeBytes := n.message.SizeVT(); sizeBytes <= maxNotificationBytes {
+			added.Body = make([]byte, sizeBytes)
+			// Only a message with a nested message of another library can fail to marshal.
+			_, _ = n.message.MarshalToSizedBufferVT(added.Body)
 		}
 		n.notify(added)
 	}

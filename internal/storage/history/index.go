@@ -68,7 +68,11 @@ const (
 func makeRequestKey(actor uint64, requestID []byte) uint64 {
 	var input [8 + requestIDBytes]byte
 	binary.LittleEndian.PutUint64(input[:], actor)
-	copy(input[8:], requestID)
+	if len(requestID) == requestIDBytes {
+		*(*command.RequestID)(input[8:]) = command.RequestID(requestID)
+	} else {
+		copy(input[8:], requestID)
+	}
 	hash := xxh3.Hash(input[:])
 	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < maxOrderedTime {
 		return uint64(milliseconds)<<requestHashBits | hash%(1<<requestHashBits)
