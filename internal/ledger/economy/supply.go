@@ -52,7 +52,7 @@ type supplyBlock struct {
 	state writeback.State
 	// checksum is the sum of hashCounter.
 	checksum uint64
-	// The padding keeps each counter within one cache line.
+	// The padding makes the offset of each counter a multiple of its size.
 	_        uint64
 	counters [supplyBlockSize]supplyCounter
 }
@@ -95,6 +95,13 @@ func (b *supplyBlock) visitCounters(visit func(Supply)) {
 			})
 		}
 	}
+}
+
+// prefetchCounter starts to load what a change of the counter at index uses. Taking the address of a field would wait for
+// the block, which Go reads to check for nil.
+func (b *supplyBlock) prefetchCounter(index uint32) {
+	cpucache.PrefetchLine(b)
+	cpucache.PrefetchLine((*byte)(unsafe.Add(unsafe.Pointer(b), unsafe.Offsetof(b.counters)+uintptr(index)*unsafe.Sizeof(supplyCounter{}))))
 }
 
 // supplyChange is an amount that was minted or burned.
@@ -164,6 +171,7 @@ func (s *supplyCounters) getBlock(id supplyBlockID) *supplyBlock {
 
 func (s *supplyCounters) addChange(change supplyChange) {
 	s.changes[s.changeCount] = change
+	s.blocks.Prefetch(change.getBlockID())
 	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
 		s.flushChanges()
 	}
@@ -174,14 +182,10 @@ func (s *supplyCounters) flushChanges() {
 	if len(changes) == 0 {
 		return
 	}
-	for index := range changes {
-		s.blocks.Prefetch(changes[index].getBlockID())
-	}
 	var blocks [maxSupplyChangeCount]*supplyBlock
 	for index := range changes {
 		blocks[index] = s.getBlock(changes[index].getBlockID())
-		cpucache.PrefetchLine(&blocks[index].state)
-		cpucache.PrefetchLine(&blocks[index].counters[changes[index].asset%supplyBlockSize].burned)
+		blocks[index].prefetchCounter(changes[index].asset % supplyBlockSize)
 	}
 	for index := range changes {
 		change, block := &changes[index], blocks[index]

@@ -52,18 +52,17 @@ type participant struct {
 	vote  []byte
 }
 
-// requestKey identifies a request.
-type requestKey struct {
-	actor uint64
-	id    command.RequestID
-}
+// requestKey identifies a request. It has the ID as two words, because Go passes no array in registers.
+type requestKey struct{ actor, idStart, idEnd uint64 }
 
 // Hash implements hashtable.Key.
 func (k requestKey) Hash() uint64 {
-	return hashtable.HashPair(k.actor, hashtable.HashPair(binary.LittleEndian.Uint64(k.id[:]), binary.LittleEndian.Uint64(k.id[8:])))
+	return hashtable.HashPair(k.actor, hashtable.HashPair(k.idStart, k.idEnd))
 }
 
-func getRequestKey(c *command.Command) requestKey { return requestKey{c.Actor, c.RequestID} }
+func getRequestKey(c *command.Command) requestKey {
+	return requestKey{c.Actor, binary.LittleEndian.Uint64(c.RequestID[:]), binary.LittleEndian.Uint64(c.RequestID[8:])}
+}
 
 func (f *fragment) decode(encoded []byte) error {
 	f.encoded = encoded

@@ -57,7 +57,9 @@ func (l *Lookahead) AddPacket(packet []byte) {
 	l.shard.channels.Prefetch(packet)
 	channel.VisitMessages(packet, func(message []byte) {
 		reader := codec.NewReader(message)
-		l.inputs = append(l.inputs, input{data: message, kind: messageType(reader.Byte()), subject: hashtable.ID(reader.Uint())})
+		l.inputs = append(l.inputs, input{})
+		added := &l.inputs[len(l.inputs)-1]
+		added.data, added.kind, added.subject = message, messageType(reader.Byte()), hashtable.ID(reader.Uint())
 	})
 }
 
