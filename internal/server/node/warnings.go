@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -34,8 +35,8 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
 		}
 		if daysLeft := node.Usage.GetHistoryDaysLeft(); daysLeft > 0 && daysLeft < minHistoryDaysLeft {
-			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d in about %.1f days: "+
-				"give all nodes a working --archive with --archive-redundant, or add disks or nodes", node.Id, daysLeft))
+			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d within %.0f days: "+
+				"give all nodes a working --archive with --archive-redundant, or add disks or nodes", node.Id, math.Ceil(float64(daysLeft))))
 		}
 	}
 	if len(waitingNodes) > 0 {

@@ -35,6 +35,7 @@ func checkLocation(t *testing.T, location string) {
 	t.Run("objects", func(t *testing.T) { checkObjects(t, location) })
 	t.Run("listing", func(t *testing.T) { checkListing(t, location) })
 	t.Run("cluster", func(t *testing.T) { checkCluster(t, location) })
+	t.Run("indexes", func(t *testing.T) { checkArchivedIndexes(t, location) })
 }
 
 func checkObjects(t *testing.T, location string) {
