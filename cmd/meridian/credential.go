@@ -24,9 +24,9 @@ import (
 const maxCredentialLifetime = 100 * 365 * 24 * time.Hour
 
 func newCredentialCommand() *cobra.Command {
-	command := &cobra.Command{Use: "credential", Short: "Create, list and revoke credentials", Args: cobra.NoArgs, RunE: printHelp}
+	command := &cobra.Command{Use: "credential", Short: "Create, list, revoke and reissue credentials", Args: cobra.NoArgs, RunE: printHelp}
 	flags := addConnectionFlags(command)
-	command.AddCommand(newCredentialCreateCommand(flags), newCredentialListCommand(flags), newCredentialRevokeCommand(flags))
+	command.AddCommand(newCredentialCreateCommand(flags), newCredentialListCommand(flags), newCredentialRevokeCommand(flags), newCredentialReissueCommand(flags))
 	return command
 }
 
@@ -104,6 +104,7 @@ func createCredential(command *cobra.Command, flags *connectionFlags, credential
 			credentials.FormationID = wire.GetFormationID(secured.State)
 		}
 		credential, credentials.Token = created.Credential, created.Token
+		credentials.CACertificate = cmp.Or(created.CaCertificate, credentials.CACertificate)
 		return credentials.Save(path)
 	})
 	if err != nil {

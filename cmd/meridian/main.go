@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand(), newSandboxCommand()}},
 		{"Operations:", []*cobra.Command{
 			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newPlacementCommand(), newSplitCommand(),
-			newFinalizeUpgradeCommand(),
+			newFinalizeUpgradeCommand(), newAuthorityCommand(),
 		}},
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),

@@ -1617,6 +1617,105 @@ func (x *ReplicaStatus) GetLagEntries() uint64 {
 	return 0
 }
 
+type RotateAuthorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Removes the earlier generation, unless a valid credential has not been reissued or is connected with its old token.
+	Finish bool `protobuf:"varint,1,opt,name=finish,proto3" json:"finish,omitempty"`
+	// Finishes regardless of other credentials than the caller's.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateAuthorityRequest) Reset() {
+	*x = RotateAuthorityRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateAuthorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateAuthorityRequest) ProtoMessage() {}
+
+func (x *RotateAuthorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateAuthorityRequest.ProtoReflect.Descriptor instead.
+func (*RotateAuthorityRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RotateAuthorityRequest) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
+}
+
+func (x *RotateAuthorityRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RotateAuthorityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that signs new tokens.
+	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateAuthorityResponse) Reset() {
+	*x = RotateAuthorityResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateAuthorityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateAuthorityResponse) ProtoMessage() {}
+
+func (x *RotateAuthorityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateAuthorityResponse.ProtoReflect.Descriptor instead.
+func (*RotateAuthorityResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RotateAuthorityResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
@@ -1725,7 +1824,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x122\n" +
 	"\x06health\x18\x04 \x01(\x0e2\x1a.meridian.v1.ReplicaHealthR\x06health\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries*\xbb\x01\n" +
+	"lagEntries\"F\n" +
+	"\x16RotateAuthorityRequest\x12\x16\n" +
+	"\x06finish\x18\x01 \x01(\bR\x06finish\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"9\n" +
+	"\x17RotateAuthorityResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation*\xbb\x01\n" +
 	"\rReplicaHealth\x12\x1e\n" +
 	"\x1aREPLICA_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REPLICA_HEALTH_OK\x10\x01\x12\x1e\n" +
@@ -1734,7 +1840,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xd3\x05\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xb1\x06\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
@@ -1744,7 +1850,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x0fAcceptClockStep\x12#.meridian.v1.AcceptClockStepRequest\x1a$.meridian.v1.AcceptClockStepResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
 	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse\x12\\\n" +
-	"\x0fFinalizeUpgrade\x12#.meridian.v1.FinalizeUpgradeRequest\x1a$.meridian.v1.FinalizeUpgradeResponse2\xe6\x01\n" +
+	"\x0fFinalizeUpgrade\x12#.meridian.v1.FinalizeUpgradeRequest\x1a$.meridian.v1.FinalizeUpgradeResponse\x12\\\n" +
+	"\x0fRotateAuthority\x12#.meridian.v1.RotateAuthorityRequest\x1a$.meridian.v1.RotateAuthorityResponse2\xe6\x01\n" +
 	"\n" +
 	"Membership\x12J\n" +
 	"\fVerifyBinary\x12\x17.meridian.v1.NodeBinary\x1a!.meridian.v1.VerifyBinaryResponse\x12;\n" +
@@ -1764,7 +1871,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),                 // 0: meridian.v1.ReplicaHealth
 	(*PeerAddresses)(nil),              // 1: meridian.v1.PeerAddresses
@@ -1793,34 +1900,36 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),                 // 24: meridian.v1.NodeStatus
 	(*GroupStatus)(nil),                // 25: meridian.v1.GroupStatus
 	(*ReplicaStatus)(nil),              // 26: meridian.v1.ReplicaStatus
-	(*Topology)(nil),                   // 27: meridian.v1.Topology
-	(NodeState)(0),                     // 28: meridian.v1.NodeState
-	(*PlacementPolicy)(nil),            // 29: meridian.v1.PlacementPolicy
-	(*NodeLocation)(nil),               // 30: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),                 // 31: meridian.v1.NodeBinary
-	(*NodeUsage)(nil),                  // 32: meridian.v1.NodeUsage
-	(*ShardLoad)(nil),                  // 33: meridian.v1.ShardLoad
-	(*PlacementChange)(nil),            // 34: meridian.v1.PlacementChange
+	(*RotateAuthorityRequest)(nil),     // 27: meridian.v1.RotateAuthorityRequest
+	(*RotateAuthorityResponse)(nil),    // 28: meridian.v1.RotateAuthorityResponse
+	(*Topology)(nil),                   // 29: meridian.v1.Topology
+	(NodeState)(0),                     // 30: meridian.v1.NodeState
+	(*PlacementPolicy)(nil),            // 31: meridian.v1.PlacementPolicy
+	(*NodeLocation)(nil),               // 32: meridian.v1.NodeLocation
+	(*NodeBinary)(nil),                 // 33: meridian.v1.NodeBinary
+	(*NodeUsage)(nil),                  // 34: meridian.v1.NodeUsage
+	(*ShardLoad)(nil),                  // 35: meridian.v1.ShardLoad
+	(*PlacementChange)(nil),            // 36: meridian.v1.PlacementChange
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	27, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
-	28, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	29, // 3: meridian.v1.SetPlacementPolicyRequest.policy:type_name -> meridian.v1.PlacementPolicy
-	30, // 4: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	31, // 5: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
-	27, // 6: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	29, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	30, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	31, // 3: meridian.v1.SetPlacementPolicyRequest.policy:type_name -> meridian.v1.PlacementPolicy
+	32, // 4: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	33, // 5: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
+	29, // 6: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
 	24, // 7: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
 	25, // 8: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
 	25, // 9: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	29, // 10: meridian.v1.ClusterStatus.policy:type_name -> meridian.v1.PlacementPolicy
-	30, // 11: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	28, // 12: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	32, // 13: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	31, // 14: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
+	31, // 10: meridian.v1.ClusterStatus.policy:type_name -> meridian.v1.PlacementPolicy
+	32, // 11: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	30, // 12: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	34, // 13: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	33, // 14: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
 	26, // 15: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	33, // 16: meridian.v1.GroupStatus.load:type_name -> meridian.v1.ShardLoad
-	34, // 17: meridian.v1.GroupStatus.last_change:type_name -> meridian.v1.PlacementChange
+	35, // 16: meridian.v1.GroupStatus.load:type_name -> meridian.v1.ShardLoad
+	36, // 17: meridian.v1.GroupStatus.last_change:type_name -> meridian.v1.PlacementChange
 	0,  // 18: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
 	22, // 19: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
 	3,  // 20: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
@@ -1831,23 +1940,25 @@ var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	13, // 25: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
 	15, // 26: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
 	17, // 27: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
-	31, // 28: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
-	20, // 29: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 30: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	23, // 31: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 32: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 33: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 34: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 35: meridian.v1.Admin.SetPlacementPolicy:output_type -> meridian.v1.SetPlacementPolicyResponse
-	12, // 36: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
-	14, // 37: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	16, // 38: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	18, // 39: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
-	19, // 40: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
-	21, // 41: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 42: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
+	27, // 28: meridian.v1.Admin.RotateAuthority:input_type -> meridian.v1.RotateAuthorityRequest
+	33, // 29: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
+	20, // 30: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 31: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	23, // 32: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 33: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 34: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 35: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 36: meridian.v1.Admin.SetPlacementPolicy:output_type -> meridian.v1.SetPlacementPolicyResponse
+	12, // 37: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
+	14, // 38: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	16, // 39: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	18, // 40: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
+	28, // 41: meridian.v1.Admin.RotateAuthority:output_type -> meridian.v1.RotateAuthorityResponse
+	19, // 42: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
+	21, // 43: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 44: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1865,7 +1976,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

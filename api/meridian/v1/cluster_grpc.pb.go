@@ -135,6 +135,7 @@ const (
 	Admin_CreateJoinToken_FullMethodName    = "/meridian.v1.Admin/CreateJoinToken"
 	Admin_RecordBackup_FullMethodName       = "/meridian.v1.Admin/RecordBackup"
 	Admin_FinalizeUpgrade_FullMethodName    = "/meridian.v1.Admin/FinalizeUpgrade"
+	Admin_RotateAuthority_FullMethodName    = "/meridian.v1.Admin/RotateAuthority"
 )
 
 // AdminClient is the client API for Admin service.
@@ -164,6 +165,8 @@ type AdminClient interface {
 	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
 	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
+	// RotateAuthority adds a generation of keys, or removes the earlier one. It needs all nodes, and can be repeated.
+	RotateAuthority(ctx context.Context, in *RotateAuthorityRequest, opts ...grpc.CallOption) (*RotateAuthorityResponse, error)
 }
 
 type adminClient struct {
@@ -254,6 +257,16 @@ func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRe
 	return out, nil
 }
 
+func (c *adminClient) RotateAuthority(ctx context.Context, in *RotateAuthorityRequest, opts ...grpc.CallOption) (*RotateAuthorityResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RotateAuthorityResponse)
+	err := c.cc.Invoke(ctx, Admin_RotateAuthority_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -281,6 +294,8 @@ type AdminServer interface {
 	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
 	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
+	// RotateAuthority adds a generation of keys, or removes the earlier one. It needs all nodes, and can be repeated.
+	RotateAuthority(context.Context, *RotateAuthorityRequest) (*RotateAuthorityResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -314,6 +329,9 @@ func (UnimplementedAdminServer) RecordBackup(context.Context, *RecordBackupReque
 }
 func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedAdminServer) RotateAuthority(context.Context, *RotateAuthorityRequest) (*RotateAuthorityResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RotateAuthority not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -480,6 +498,24 @@ func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RotateAuthority_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RotateAuthorityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RotateAuthority(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RotateAuthority_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RotateAuthority(ctx, req.(*RotateAuthorityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -518,6 +554,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinalizeUpgrade",
 			Handler:    _Admin_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "RotateAuthority",
+			Handler:    _Admin_RotateAuthority_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -109,7 +109,9 @@ type Credential struct {
 	// Narrows the rights of an instance or a service. Unset means all rights of the role.
 	Scope *CredentialScope `protobuf:"bytes,12,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Unix nanoseconds, set by the cluster. It is 0 unless revoked, and if a release before this field revoked it.
-	RevokeTime    int64 `protobuf:"varint,20,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
+	RevokeTime int64 `protobuf:"varint,20,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
+	// Set by the cluster: the generation of the keys that have signed its latest token.
+	KeyGeneration uint32 `protobuf:"varint,21,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *Credential) GetScope() *CredentialScope {
 func (x *Credential) GetRevokeTime() int64 {
 	if x != nil {
 		return x.RevokeTime
+	}
+	return 0
+}
+
+func (x *Credential) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
 	}
 	return 0
 }
@@ -420,7 +429,9 @@ type CreatedCredential struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Credential *Credential            `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
 	// The secret. The cluster does not store it.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The trusted certificate authorities, in PEM form: two during a rotation.
+	CaCertificate string `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +480,57 @@ func (x *CreatedCredential) GetToken() string {
 	return ""
 }
 
+func (x *CreatedCredential) GetCaCertificate() string {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return ""
+}
+
+type ReissueCredentialRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReissueCredentialRequest) Reset() {
+	*x = ReissueCredentialRequest{}
+	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReissueCredentialRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReissueCredentialRequest) ProtoMessage() {}
+
+func (x *ReissueCredentialRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReissueCredentialRequest.ProtoReflect.Descriptor instead.
+func (*ReissueCredentialRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReissueCredentialRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type RevokeCredentialRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -478,7 +540,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	mi := &file_meridian_v1_credential_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	mi := &file_meridian_v1_credential_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeCredentialRequest) GetId() uint64 {
@@ -521,7 +583,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[6]
+	mi := &file_meridian_v1_credential_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +595,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[6]
+	mi := &file_meridian_v1_credential_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +608,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{7}
 }
 
 type CredentialList struct {
@@ -558,7 +620,7 @@ type CredentialList struct {
 
 func (x *CredentialList) Reset() {
 	*x = CredentialList{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[7]
+	mi := &file_meridian_v1_credential_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +632,7 @@ func (x *CredentialList) String() string {
 func (*CredentialList) ProtoMessage() {}
 
 func (x *CredentialList) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[7]
+	mi := &file_meridian_v1_credential_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +645,7 @@ func (x *CredentialList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialList.ProtoReflect.Descriptor instead.
 func (*CredentialList) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CredentialList) GetCredentials() []*Credential {
@@ -597,7 +659,7 @@ var File_meridian_v1_credential_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\xdc\x03\n" +
+	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\x83\x04\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -618,7 +680,8 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\x122\n" +
 	"\x05scope\x18\f \x01(\v2\x1c.meridian.v1.CredentialScopeR\x05scope\x12\x1f\n" +
 	"\vrevoke_time\x18\x14 \x01(\x03R\n" +
-	"revokeTime\"\xff\x01\n" +
+	"revokeTime\x12%\n" +
+	"\x0ekey_generation\x18\x15 \x01(\rR\rkeyGeneration\"\xff\x01\n" +
 	"\x0fCredentialScope\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.meridian.v1.IdRangeR\baccounts\x12=\n" +
 	"\x0fmint_currencies\x18\x02 \x03(\v2\x14.meridian.v1.IdRangeR\x0emintCurrencies\x12<\n" +
@@ -629,12 +692,15 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
 	"\rLocationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"b\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x89\x01\n" +
 	"\x11CreatedCredential\x127\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x17.meridian.v1.CredentialR\n" +
 	"credential\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\")\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12%\n" +
+	"\x0eca_certificate\x18\x03 \x01(\tR\rcaCertificate\"0\n" +
+	"\x18ReissueCredentialRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\")\n" +
 	"\x17RevokeCredentialRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
 	"\x16ListCredentialsRequest\"K\n" +
@@ -646,10 +712,11 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\rROLE_INSTANCE\x10\x02\x12\x10\n" +
 	"\fROLE_SERVICE\x10\x03\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x04\x12\r\n" +
-	"\tROLE_JOIN\x10\x052\x82\x02\n" +
+	"\tROLE_JOIN\x10\x052\xde\x02\n" +
 	"\vCredentials\x12K\n" +
 	"\x10CreateCredential\x12\x17.meridian.v1.Credential\x1a\x1e.meridian.v1.CreatedCredential\x12Q\n" +
-	"\x10RevokeCredential\x12$.meridian.v1.RevokeCredentialRequest\x1a\x17.meridian.v1.Credential\x12S\n" +
+	"\x10RevokeCredential\x12$.meridian.v1.RevokeCredentialRequest\x1a\x17.meridian.v1.Credential\x12Z\n" +
+	"\x11ReissueCredential\x12%.meridian.v1.ReissueCredentialRequest\x1a\x1e.meridian.v1.CreatedCredential\x12S\n" +
 	"\x0fListCredentials\x12#.meridian.v1.ListCredentialsRequest\x1a\x1b.meridian.v1.CredentialListB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
@@ -665,17 +732,18 @@ func file_meridian_v1_credential_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_credential_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_meridian_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_meridian_v1_credential_proto_goTypes = []any{
-	(Role)(0),                       // 0: meridian.v1.Role
-	(*Credential)(nil),              // 1: meridian.v1.Credential
-	(*CredentialScope)(nil),         // 2: meridian.v1.CredentialScope
-	(*IdRange)(nil),                 // 3: meridian.v1.IdRange
-	(*LocationRange)(nil),           // 4: meridian.v1.LocationRange
-	(*CreatedCredential)(nil),       // 5: meridian.v1.CreatedCredential
-	(*RevokeCredentialRequest)(nil), // 6: meridian.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 7: meridian.v1.ListCredentialsRequest
-	(*CredentialList)(nil),          // 8: meridian.v1.CredentialList
+	(Role)(0),                        // 0: meridian.v1.Role
+	(*Credential)(nil),               // 1: meridian.v1.Credential
+	(*CredentialScope)(nil),          // 2: meridian.v1.CredentialScope
+	(*IdRange)(nil),                  // 3: meridian.v1.IdRange
+	(*LocationRange)(nil),            // 4: meridian.v1.LocationRange
+	(*CreatedCredential)(nil),        // 5: meridian.v1.CreatedCredential
+	(*ReissueCredentialRequest)(nil), // 6: meridian.v1.ReissueCredentialRequest
+	(*RevokeCredentialRequest)(nil),  // 7: meridian.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),   // 8: meridian.v1.ListCredentialsRequest
+	(*CredentialList)(nil),           // 9: meridian.v1.CredentialList
 }
 var file_meridian_v1_credential_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Credential.role:type_name -> meridian.v1.Role
@@ -688,13 +756,15 @@ var file_meridian_v1_credential_proto_depIdxs = []int32{
 	1,  // 7: meridian.v1.CreatedCredential.credential:type_name -> meridian.v1.Credential
 	1,  // 8: meridian.v1.CredentialList.credentials:type_name -> meridian.v1.Credential
 	1,  // 9: meridian.v1.Credentials.CreateCredential:input_type -> meridian.v1.Credential
-	6,  // 10: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
-	7,  // 11: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
-	5,  // 12: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
-	1,  // 13: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
-	8,  // 14: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
+	7,  // 10: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
+	6,  // 11: meridian.v1.Credentials.ReissueCredential:input_type -> meridian.v1.ReissueCredentialRequest
+	8,  // 12: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
+	5,  // 13: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
+	1,  // 14: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
+	5,  // 15: meridian.v1.Credentials.ReissueCredential:output_type -> meridian.v1.CreatedCredential
+	9,  // 16: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -711,7 +781,7 @@ func file_meridian_v1_credential_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_credential_proto_rawDesc), len(file_meridian_v1_credential_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

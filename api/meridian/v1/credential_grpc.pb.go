@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Credentials_CreateCredential_FullMethodName = "/meridian.v1.Credentials/CreateCredential"
-	Credentials_RevokeCredential_FullMethodName = "/meridian.v1.Credentials/RevokeCredential"
-	Credentials_ListCredentials_FullMethodName  = "/meridian.v1.Credentials/ListCredentials"
+	Credentials_CreateCredential_FullMethodName  = "/meridian.v1.Credentials/CreateCredential"
+	Credentials_RevokeCredential_FullMethodName  = "/meridian.v1.Credentials/RevokeCredential"
+	Credentials_ReissueCredential_FullMethodName = "/meridian.v1.Credentials/ReissueCredential"
+	Credentials_ListCredentials_FullMethodName   = "/meridian.v1.Credentials/ListCredentials"
 )
 
 // CredentialsClient is the client API for Credentials service.
@@ -34,6 +35,8 @@ type CredentialsClient interface {
 	// RevokeCredential is permanent. It succeeds only once every shard refuses the credential and has decided its
 	// transactions. After UNAVAILABLE the cluster completes a stored revocation by itself; repeat the call to wait for that.
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
+	// ReissueCredential returns a token of the present key for the credential of a valid token.
+	ReissueCredential(ctx context.Context, in *ReissueCredentialRequest, opts ...grpc.CallOption) (*CreatedCredential, error)
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 }
 
@@ -65,6 +68,16 @@ func (c *credentialsClient) RevokeCredential(ctx context.Context, in *RevokeCred
 	return out, nil
 }
 
+func (c *credentialsClient) ReissueCredential(ctx context.Context, in *ReissueCredentialRequest, opts ...grpc.CallOption) (*CreatedCredential, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreatedCredential)
+	err := c.cc.Invoke(ctx, Credentials_ReissueCredential_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *credentialsClient) ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CredentialList)
@@ -85,6 +98,8 @@ type CredentialsServer interface {
 	// RevokeCredential is permanent. It succeeds only once every shard refuses the credential and has decided its
 	// transactions. After UNAVAILABLE the cluster completes a stored revocation by itself; repeat the call to wait for that.
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
+	// ReissueCredential returns a token of the present key for the credential of a valid token.
+	ReissueCredential(context.Context, *ReissueCredentialRequest) (*CreatedCredential, error)
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	mustEmbedUnimplementedCredentialsServer()
 }
@@ -101,6 +116,9 @@ func (UnimplementedCredentialsServer) CreateCredential(context.Context, *Credent
 }
 func (UnimplementedCredentialsServer) RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCredential not implemented")
+}
+func (UnimplementedCredentialsServer) ReissueCredential(context.Context, *ReissueCredentialRequest) (*CreatedCredential, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReissueCredential not implemented")
 }
 func (UnimplementedCredentialsServer) ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCredentials not implemented")
@@ -162,6 +180,24 @@ func _Credentials_RevokeCredential_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Credentials_ReissueCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReissueCredentialRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CredentialsServer).ReissueCredential(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Credentials_ReissueCredential_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CredentialsServer).ReissueCredential(ctx, req.(*ReissueCredentialRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Credentials_ListCredentials_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListCredentialsRequest)
 	if err := dec(in); err != nil {
@@ -194,6 +230,10 @@ var Credentials_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeCredential",
 			Handler:    _Credentials_RevokeCredential_Handler,
+		},
+		{
+			MethodName: "ReissueCredential",
+			Handler:    _Credentials_ReissueCredential_Handler,
 		},
 		{
 			MethodName: "ListCredentials",

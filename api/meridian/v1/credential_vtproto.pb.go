@@ -36,6 +36,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.ForbidItemMints = m.ForbidItemMints
 	r.Scope = m.Scope.CloneVT()
 	r.RevokeTime = m.RevokeTime
+	r.KeyGeneration = m.KeyGeneration
 	if rhs := m.Locations; rhs != nil {
 		tmpContainer := make([]*LocationRange, len(rhs))
 		for k, v := range rhs {
@@ -141,6 +142,7 @@ func (m *CreatedCredential) CloneVT() *CreatedCredential {
 	r := new(CreatedCredential)
 	r.Credential = m.Credential.CloneVT()
 	r.Token = m.Token
+	r.CaCertificate = m.CaCertificate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -149,6 +151,23 @@ func (m *CreatedCredential) CloneVT() *CreatedCredential {
 }
 
 func (m *CreatedCredential) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReissueCredentialRequest) CloneVT() *ReissueCredentialRequest {
+	if m == nil {
+		return (*ReissueCredentialRequest)(nil)
+	}
+	r := new(ReissueCredentialRequest)
+	r.Token = m.Token
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReissueCredentialRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -265,6 +284,9 @@ func (this *Credential) EqualVT(that *Credential) bool {
 		return false
 	}
 	if this.RevokeTime != that.RevokeTime {
+		return false
+	}
+	if this.KeyGeneration != that.KeyGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -417,11 +439,33 @@ func (this *CreatedCredential) EqualVT(that *CreatedCredential) bool {
 	if this.Token != that.Token {
 		return false
 	}
+	if this.CaCertificate != that.CaCertificate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CreatedCredential) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CreatedCredential)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ReissueCredentialRequest) EqualVT(that *ReissueCredentialRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Token != that.Token {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReissueCredentialRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReissueCredentialRequest)
 	if !ok {
 		return false
 	}
@@ -524,6 +568,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RevokeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokeTime))
@@ -821,6 +872,13 @@ func (m *CreatedCredential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CaCertificate) > 0 {
+		i -= len(m.CaCertificate)
+		copy(dAtA[i:], m.CaCertificate)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CaCertificate)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
 		copy(dAtA[i:], m.Token)
@@ -835,6 +893,46 @@ func (m *CreatedCredential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReissueCredentialRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReissueCredentialRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReissueCredentialRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Token) > 0 {
+		i -= len(m.Token)
+		copy(dAtA[i:], m.Token)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1007,6 +1105,9 @@ func (m *Credential) SizeVT() (n int) {
 	if m.RevokeTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevokeTime))
 	}
+	if m.KeyGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1087,6 +1188,24 @@ func (m *CreatedCredential) SizeVT() (n int) {
 		l = m.Credential.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Token)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.CaCertificate)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReissueCredentialRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
 	l = len(m.Token)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1454,6 +1573,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevokeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1911,6 +2049,121 @@ func (m *CreatedCredential) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaCertificate", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CaCertificate = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReissueCredentialRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReissueCredentialRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReissueCredentialRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}

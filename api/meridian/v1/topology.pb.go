@@ -284,6 +284,10 @@ type NodeUsage struct {
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
 	// The running peers that this node does not find at the client addresses that they advertise.
 	WrongAddresses []*WrongAddress `protobuf:"bytes,90,rep,name=wrong_addresses,json=wrongAddresses,proto3" json:"wrong_addresses,omitempty"`
+	// The AuthorityState.step that the node has stored.
+	AuthorityStep uint32 `protobuf:"varint,91,opt,name=authority_step,json=authorityStep,proto3" json:"authority_step,omitempty"`
+	// Some of the credentials that have a call or a stream open with a token of an earlier generation of keys.
+	OutdatedCredentials []uint64 `protobuf:"varint,92,rep,packed,name=outdated_credentials,json=outdatedCredentials,proto3" json:"outdated_credentials,omitempty"`
 	// Set while leaders, clients and relayed frames avoid the node, because it is or was much slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,80,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// For the last second, the node has been caught up, has heard from most of its peers, and has not been much slower than they.
@@ -545,6 +549,20 @@ func (x *NodeUsage) GetObsoleteGroups() []uint32 {
 func (x *NodeUsage) GetWrongAddresses() []*WrongAddress {
 	if x != nil {
 		return x.WrongAddresses
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetAuthorityStep() uint32 {
+	if x != nil {
+		return x.AuthorityStep
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetOutdatedCredentials() []uint64 {
+	if x != nil {
+		return x.OutdatedCredentials
 	}
 	return nil
 }
@@ -989,7 +1007,9 @@ type Topology struct {
 	// Identifies the history to which version belongs. It is complete, whatever base_version is.
 	Branches []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
 	// Unset until an operator changes it.
-	Policy        *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Unset until the first rotation.
+	Authority     *AuthorityState `protobuf:"bytes,90,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1131,13 @@ func (x *Topology) GetBranches() []*TopologyBranch {
 func (x *Topology) GetPolicy() *PlacementPolicy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *Topology) GetAuthority() *AuthorityState {
+	if x != nil {
+		return x.Authority
 	}
 	return nil
 }
@@ -1293,6 +1320,70 @@ func (x *ClusterSettings) GetClientAddresses() []string {
 	return nil
 }
 
+// AuthorityState is the cluster's root secret. Only nodes, and holders of a join token, receive it.
+type AuthorityState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The topology version of its last change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A rotation takes three steps.
+	Step uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// The trusted generations, the earlier first, each encoded like NodeIdentity.authority.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityState) Reset() {
+	*x = AuthorityState{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityState) ProtoMessage() {}
+
+func (x *AuthorityState) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityState.ProtoReflect.Descriptor instead.
+func (*AuthorityState) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AuthorityState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuthorityState) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *AuthorityState) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type WrongAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1304,7 +1395,7 @@ type WrongAddress struct {
 
 func (x *WrongAddress) Reset() {
 	*x = WrongAddress{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1407,7 @@ func (x *WrongAddress) String() string {
 func (*WrongAddress) ProtoMessage() {}
 
 func (x *WrongAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1420,7 @@ func (x *WrongAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongAddress.ProtoReflect.Descriptor instead.
 func (*WrongAddress) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WrongAddress) GetNode() uint32 {
@@ -1373,7 +1464,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1476,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1489,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -1466,7 +1557,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1569,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1582,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -1581,7 +1672,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1684,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1697,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1697,7 +1788,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1800,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1813,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1749,7 +1840,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1852,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1865,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1814,7 +1905,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1917,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1930,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1948,7 +2039,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2051,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2064,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2140,7 +2231,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2243,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2256,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -2246,7 +2337,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2349,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2362,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2375,6 +2466,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_RecordBackup
 	//	*TopologyRequest_FinalizeUpgrade
 	//	*TopologyRequest_SetPolicy
+	//	*TopologyRequest_SetAuthority
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2382,7 +2474,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2486,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2499,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -2553,6 +2645,15 @@ func (x *TopologyRequest) GetSetPolicy() *PlacementPolicy {
 	return nil
 }
 
+func (x *TopologyRequest) GetSetAuthority() *AuthorityState {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_SetAuthority); ok {
+			return x.SetAuthority
+		}
+	}
+	return nil
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -2617,6 +2718,11 @@ type TopologyRequest_SetPolicy struct {
 	SetPolicy *PlacementPolicy `protobuf:"bytes,70,opt,name=set_policy,json=setPolicy,proto3,oneof"`
 }
 
+type TopologyRequest_SetAuthority struct {
+	// For the leader: replaces the authority, if this is its next step.
+	SetAuthority *AuthorityState `protobuf:"bytes,90,opt,name=set_authority,json=setAuthority,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -2641,6 +2747,8 @@ func (*TopologyRequest_FinalizeUpgrade) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetPolicy) isTopologyRequest_Body() {}
 
+func (*TopologyRequest_SetAuthority) isTopologyRequest_Body() {}
+
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
 type MissedSplit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2655,7 +2763,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2775,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2788,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2727,7 +2835,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2847,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2860,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2805,7 +2913,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x87\f\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xe1\f\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2842,7 +2950,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
 	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12B\n" +
-	"\x0fwrong_addresses\x18Z \x03(\v2\x19.meridian.v1.WrongAddressR\x0ewrongAddresses\x121\n" +
+	"\x0fwrong_addresses\x18Z \x03(\v2\x19.meridian.v1.WrongAddressR\x0ewrongAddresses\x12%\n" +
+	"\x0eauthority_step\x18[ \x01(\rR\rauthorityStep\x121\n" +
+	"\x14outdated_credentials\x18\\ \x03(\x04R\x13outdatedCredentials\x121\n" +
 	"\bslowness\x18P \x01(\v2\x15.meridian.v1.SlownessR\bslowness\x12#\n" +
 	"\rmatches_peers\x18Q \x01(\bR\fmatchesPeers\x12\x1d\n" +
 	"\n" +
@@ -2873,7 +2983,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rpeer_delay_us\x18\x03 \x01(\x04R\vpeerDelayUs\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xe8\x04\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xa3\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -2887,7 +2997,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\x127\n" +
 	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\x124\n" +
-	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x8c\x01\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x129\n" +
+	"\tauthority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateR\tauthority\"\x8c\x01\n" +
 	"\x0eTopologyBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12/\n" +
@@ -2902,7 +3013,11 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\x12!\n" +
 	"\fformation_id\x18\x06 \x01(\tR\vformationId\x12\x18\n" +
 	"\asandbox\x18\x14 \x01(\bR\asandbox\x12)\n" +
-	"\x10client_addresses\x18\x15 \x03(\tR\x0fclientAddresses\"_\n" +
+	"\x10client_addresses\x18\x15 \x03(\tR\x0fclientAddresses\"R\n" +
+	"\x0eAuthorityState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"_\n" +
 	"\fWrongAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x14\n" +
@@ -3010,7 +3125,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
 	" \x01(\x06R\vechoedStamp\x127\n" +
-	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\xc5\x05\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\x89\x06\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -3030,7 +3145,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackup\x12+\n" +
 	"\x10finalize_upgrade\x18\x1e \x01(\rH\x00R\x0ffinalizeUpgrade\x12=\n" +
 	"\n" +
-	"set_policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyH\x00R\tsetPolicyB\x06\n" +
+	"set_policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyH\x00R\tsetPolicy\x12B\n" +
+	"\rset_authority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateH\x00R\fsetAuthorityB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
@@ -3064,7 +3180,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -3079,63 +3195,66 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*Topology)(nil),         // 10: meridian.v1.Topology
 	(*TopologyBranch)(nil),   // 11: meridian.v1.TopologyBranch
 	(*ClusterSettings)(nil),  // 12: meridian.v1.ClusterSettings
-	(*WrongAddress)(nil),     // 13: meridian.v1.WrongAddress
-	(*RestoreSource)(nil),    // 14: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 15: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 16: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 17: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 18: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 19: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 20: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 21: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 22: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 23: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 24: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 25: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 26: meridian.v1.Credential
+	(*AuthorityState)(nil),   // 13: meridian.v1.AuthorityState
+	(*WrongAddress)(nil),     // 14: meridian.v1.WrongAddress
+	(*RestoreSource)(nil),    // 15: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 16: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 17: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 18: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 19: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 20: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 21: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 22: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 23: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 24: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 25: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 26: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 27: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	13, // 1: meridian.v1.NodeUsage.wrong_addresses:type_name -> meridian.v1.WrongAddress
+	14, // 1: meridian.v1.NodeUsage.wrong_addresses:type_name -> meridian.v1.WrongAddress
 	8,  // 2: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
 	5,  // 3: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
 	12, // 4: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	15, // 5: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	16, // 6: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	18, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	16, // 5: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	17, // 6: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	19, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
 	11, // 8: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
 	6,  // 9: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	14, // 10: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 11: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 12: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 13: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	17, // 14: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	16, // 15: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	7,  // 16: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	26, // 17: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 18: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 19: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	20, // 20: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 21: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	21, // 22: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 23: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	10, // 24: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	19, // 25: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	23, // 26: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	25, // 27: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	11, // 28: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	15, // 29: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	15, // 30: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	26, // 31: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	16, // 32: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	24, // 33: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 34: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	19, // 35: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 10: meridian.v1.Topology.authority:type_name -> meridian.v1.AuthorityState
+	15, // 11: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 12: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 13: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 14: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	18, // 15: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	17, // 16: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	7,  // 17: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	27, // 18: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 19: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 20: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	21, // 21: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 22: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	22, // 23: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 24: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	10, // 25: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	20, // 26: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	24, // 27: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	26, // 28: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	11, // 29: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	16, // 30: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	16, // 31: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	27, // 32: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	17, // 33: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	25, // 34: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 35: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	13, // 36: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
+	20, // 37: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3144,7 +3263,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[22].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[23].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3157,6 +3276,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_RecordBackup)(nil),
 		(*TopologyRequest_FinalizeUpgrade)(nil),
 		(*TopologyRequest_SetPolicy)(nil),
+		(*TopologyRequest_SetAuthority)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3164,7 +3284,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

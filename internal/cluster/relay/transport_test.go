@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync"
@@ -36,7 +37,7 @@ func TestConcurrentFramesArriveOnceWhileARelayStops(t *testing.T) {
 		addresses[id] = listener.Addr().String()
 		transports[id] = transport.New(transport.Options{
 			NodeID: id, Listener: listener, Address: addresses[id], ResolveAddress: func(id platform.NodeID) string { return addresses[id] },
-			DialTLS: identity.NewPeerClientConfig(0), AcceptTLS: identity.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID,
+			GetDialTLS: func() *tls.Config { return identity.NewPeerClientConfig(0) }, GetAcceptTLS: identity.NewPeerServerConfig, IdentifyPeer: auth.GetPeerNodeID,
 			DeadTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(transports[id].Close)

@@ -148,6 +148,9 @@ func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 	if s.Policy.GetVersion() > baseVersion {
 		changes.Policy = s.Policy
 	}
+	if s.Authority.GetVersion() > baseVersion {
+		changes.Authority = s.Authority
+	}
 	if baseVersion == 0 {
 		changes.Settings = s.Settings
 	}
@@ -164,7 +167,7 @@ func (s State) merge(changes *meridianv1.Topology) State {
 		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion, Policy: cmp.Or(changes.Policy, s.Policy),
 		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
 		ActiveVersion: max(s.ActiveVersion, changes.ActiveVersion), RequiredVersion: max(s.RequiredVersion, changes.RequiredVersion),
-		Branches:    changes.Branches,
+		Branches: changes.Branches, Authority: cmp.Or(changes.Authority, s.Authority),
 		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
 		Groups:      putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
 		Credentials: deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"runtime"
@@ -45,6 +46,8 @@ func (t *tickTimer) advance() int {
 
 // connection is an authenticated TCP connection, with one goroutine that reads and one that writes.
 type connection struct {
+	// root is that of the peer's certificate.
+	root     *x509.Certificate
 	link     *link
 	socket   net.Conn
 	buffered *bufferedSocket
@@ -240,12 +243,15 @@ func (c *connection) tick(idleTickCount int) {
 		c.loss.recordTick(readSegmentCounts(c.socket))
 	}
 	c.inactivity.start()
+	isTrusted, isCurrent := c.checkRoot()
 	switch inactiveTickCount := c.inactivity.advance(); {
+	case !isTrusted:
+		c.close(errUntrustedRoot)
 	case c.silence.advance() > deadTickCount:
 		c.close(errSilent)
 	case inactiveTickCount > idleTickCount+deadTickCount:
 		c.close(errIdle)
-	case inactiveTickCount > idleTickCount || c.isOutdated():
+	case inactiveTickCount > idleTickCount || c.isOutdated() || !isCurrent:
 		c.finishWriting()
 	}
 }

@@ -64,7 +64,7 @@ func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
 		t.logVersionError(fmt.Errorf("connection from %s: %w", socket.RemoteAddr(), err))
 		return nil, err
 	}
-	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))
+	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.GetAcceptTLS()))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (t *Transport) dialConnection(link *link, address string) (_ *connection, e
 	if _, err := socket.Write(Preamble{Address: t.options.Address, lane: link.lane}.append(nil)); err != nil {
 		return nil, err
 	}
-	id, err := t.authenticatePeer(connection, tls.Client(connection.buffered, t.options.DialTLS))
+	id, err := t.authenticatePeer(connection, tls.Client(connection.buffered, t.options.GetDialTLS()))
 	if err != nil {
 		return nil, err
 	}
@@ -126,5 +126,18 @@ func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) 
 	if err := secured.Handshake(); err != nil {
 		return 0, err
 	}
-	return t.options.IdentifyPeer(secured.ConnectionState())
+	state := secured.ConnectionState()
+	if len(state.VerifiedChains) > 0 {
+		connection.root = state.VerifiedChains[0][len(state.VerifiedChains[0])-1]
+	}
+	return t.options.IdentifyPeer(state)
+}
+
+var errUntrustedRoot = errors.New("the peer's certificate authority is no longer trusted")
+
+func (c *connection) checkRoot() (isTrusted, isCurrent bool) {
+	if check := c.link.transport.options.CheckRoot; check != nil {
+		return check(c.root)
+	}
+	return true, true
 }

@@ -201,7 +201,7 @@ func probeWithPreamble(ctx context.Context, options Options, node platform.NodeI
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	secured := tls.Client(socket, options.DialTLS)
+	secured := tls.Client(socket, options.GetDialTLS())
 	if _, err := socket.Write(preamble); err != nil || secured.Handshake() != nil {
 		return false
 	}

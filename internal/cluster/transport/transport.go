@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"maps"
 	"net"
@@ -35,8 +36,11 @@ type Options struct {
 	Listener net.Listener
 	// Address is where other nodes reach Listener.
 	Address string
-	// DialTLS and AcceptTLS must each present this node's certificate and verify the peer's.
-	DialTLS, AcceptTLS *tls.Config
+	// GetDialTLS and GetAcceptTLS are called for each connection. Each result must present this node's certificate and verify the peer's.
+	GetDialTLS, GetAcceptTLS func() *tls.Config
+	// CheckRoot, if set, is called periodically with the root of each peer's certificate. The connection is closed unless
+	// that isTrusted, and is replaced without a lost frame unless it isCurrent.
+	CheckRoot func(root *x509.Certificate) (isTrusted, isCurrent bool)
 	// IdentifyPeer returns the node that the verified certificate names, or an error to refuse it.
 	IdentifyPeer func(tls.ConnectionState) (platform.NodeID, error)
 	// Lineages and OnSuperseded are both set, or both nil to admit every process. OnSuperseded receives the peer

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -69,7 +70,7 @@ func (n *testNetwork) createNode(id platform.NodeID) *testNode {
 	node := &testNode{frames: make(chan receivedFrame, 1<<12), disconnected: make(chan platform.NodeID, 16)}
 	node.Transport = New(Options{
 		NodeID: id, Listener: listener, Address: listener.Addr().String(), Logger: slog.New(slog.DiscardHandler),
-		DialTLS: identity.NewPeerClientConfig(0), AcceptTLS: identity.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID,
+		GetDialTLS: func() *tls.Config { return identity.NewPeerClientConfig(0) }, GetAcceptTLS: identity.NewPeerServerConfig, IdentifyPeer: auth.GetPeerNodeID,
 		IdleTimeout: n.idleTimeout, DeadTimeout: n.deadTimeout,
 		ResolveAddress: func(id platform.NodeID) string {
 			stored, _ := n.addresses.Load(id)

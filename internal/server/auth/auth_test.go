@@ -112,8 +112,8 @@ func TestPeersAuthenticateEachOther(t *testing.T) {
 		t.Fatalf("peer %d, %v, expected node 1", node, err)
 	}
 	anonymous, foreign := first.NewPeerClientConfig(2), first.NewPeerClientConfig(2)
-	anonymous.Certificates = nil
-	foreign.Certificates = []tls.Certificate{mustSucceed(mustSucceed(NewAuthority()).IssueNodeIdentity(1)).certificate}
+	anonymous.GetClientCertificate = nil
+	foreign.GetClientCertificate = mustSucceed(mustSucceed(NewAuthority()).IssueNodeIdentity(1)).NewPeerClientConfig(0).GetClientCertificate
 	for name, config := range map[string]*tls.Config{"wrong node": first.NewPeerClientConfig(3), "no certificate": anonymous, "other cluster": foreign} {
 		if _, err := connectPeers(t, config, second.NewPeerServerConfig()); err == nil {
 			t.Errorf("%s: the handshake succeeded", name)

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -101,11 +100,18 @@ func (a *Authority) IssueToken(credential *meridianv1.Credential) (string, error
 	}
 	credential.Id = max(1, binary.LittleEndian.Uint64(generateRandomBytes(8))>>(64-credentialIDBits))
 	credential.CreateTime, credential.Revoked = a.GetTime().UnixNano(), false
+	return a.signCredential(credential)
+}
+
+// signCredential returns a token of the signing keys, and sets the KeyGeneration of credential.
+func (a *Authority) signCredential(credential *meridianv1.Credential) (string, error) {
+	signing := a.ring.Load().getSigningKeys()
+	credential.KeyGeneration = signing.generation
 	claims, err := credential.MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	return wire.EncodeToken(claims, a.signClaims(claims)), nil
+	return wire.EncodeToken(claims, signing.signClaims(claims)), nil
 }
 
 // IssueCredentials is IssueToken, with the result as a credentials file for the nodes at addresses.
@@ -117,12 +123,6 @@ func (a *Authority) IssueCredentials(credential *meridianv1.Credential, addresse
 	return &client.Credentials{Addresses: addresses, ClusterID: a.ClusterID(), CACertificate: a.CertificatePEM(), Token: token}, nil
 }
 
-func (a *Authority) signClaims(claims []byte) []byte {
-	signer := hmac.New(sha256.New, a.tokenKey)
-	signer.Write(claims)
-	return signer.Sum(nil)
-}
-
 // parseToken checks only the signature of token.
 func (a *Authority) parseToken(token string) (*meridianv1.Credential, error) {
 	claims, signature, isWellFormed := wire.DecodeToken(token)
@@ -130,8 +130,17 @@ func (a *Authority) parseToken(token string) (*meridianv1.Credential, error) {
 		return nil, fmt.Errorf("%w: the token is missing or malformed", ErrUnauthenticated)
 	}
 	credential := &meridianv1.Credential{}
-	if !hmac.Equal(signature, a.signClaims(claims)) || credential.UnmarshalVT(claims) != nil {
-		return nil, fmt.Errorf("%w: the token was not issued by cluster %s", ErrUnauthenticated, a.ClusterID())
+	ring := a.ring.Load()
+	for _, trusted := range ring.trusted {
+		if hmac.Equal(signature, trusted.signClaims(claims)) && credential.UnmarshalVT(claims) == nil {
+			// The holder of an earlier key could claim any generation.
+			credential.KeyGeneration = trusted.generation
+			return credential, nil
+		}
 	}
-	return credential, nil
+	// This node may have returned from an image that precedes a rotation. That must not end a valid caller's session.
+	if latest := ring.trusted[len(ring.trusted)-1].generation; credential.UnmarshalVT(claims) == nil && credential.KeyGeneration > latest {
+		return nil, fmt.Errorf("the token names generation %d of the keys, but this node has only generation %d", credential.KeyGeneration, latest)
+	}
+	return nil, fmt.Errorf("%w: the token was not issued by cluster %s, or with a key that has been replaced", ErrUnauthenticated, a.ClusterID())
 }

@@ -17,11 +17,11 @@ func connectToFormation(t *testing.T, authority Authority, formationID string) t
 	if err != nil {
 		t.Fatal(err)
 	}
-	certificate, err := x509.ParseCertificate(identity.certificate.Certificate[0])
+	certificate, err := x509.ParseCertificate(identity.certificates[0].Certificate[0])
 	if err != nil {
 		t.Fatal(err)
 	}
-	chain := []*x509.Certificate{certificate, authority.certificate}
+	chain := []*x509.Certificate{certificate, authority.ring.Load().trusted[0].certificate}
 	return tls.ConnectionState{PeerCertificates: chain, VerifiedChains: [][]*x509.Certificate{chain}}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
@@ -24,10 +25,16 @@ const (
 )
 
 // NodeIdentity is a node's certificate. A node issues itself a new one at each start and never stores it.
+// It follows a rotation of its authority, and is safe for concurrent use.
 type NodeIdentity struct {
-	certificate tls.Certificate
-	roots       *x509.CertPool
-	serverName  string
+	authority  *Authority
+	serverName string
+	template   *x509.Certificate
+	key        *ecdsa.PrivateKey
+
+	mutex sync.Mutex
+	// certificates is keyed by the generation of the signing keys.
+	certificates map[uint32]*tls.Certificate
 }
 
 // IssueNodeIdentity creates the certificate of node. It is also valid for loopback and for hosts (names,
@@ -37,8 +44,7 @@ func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*N
 	if err != nil {
 		return nil, err
 	}
-	identity := &NodeIdentity{roots: x509.NewCertPool(), serverName: wire.FormatServerName(a.ClusterID())}
-	identity.roots.AddCert(a.certificate)
+	identity := &NodeIdentity{authority: a, serverName: wire.FormatServerName(a.ClusterID()), key: key, certificates: map[uint32]*tls.Certificate{}}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: fmt.Sprintf(nodeNameFormat, node), SerialNumber: a.FormationID},
 		NotBefore: validFrom, NotAfter: validUntil,
@@ -60,13 +66,29 @@ func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*N
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.certificateKey)
-	if err != nil {
+	identity.template = template
+	if _, err := identity.getCertificate(a.ring.Load().trusted[0]); err != nil {
 		return nil, fmt.Errorf("certificate of node %d for hosts %q: %w", node, hosts, err)
 	}
-	// The chain includes the authority, which a joining node knows only by its fingerprint.
-	identity.certificate = tls.Certificate{Certificate: [][]byte{encoded, a.certificate.Raw}, PrivateKey: key}
 	return identity, nil
+}
+
+func (i *NodeIdentity) getCertificate(signing *keys) (*tls.Certificate, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.certificates[signing.generation] == nil {
+		encoded, err := x509.CreateCertificate(rand.Reader, i.template, signing.certificate, i.key.Public(), signing.certificateKey)
+		if err != nil {
+			return nil, err
+		}
+		leaf, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, err
+		}
+		// The chain includes the authority, which a joining node knows only by its fingerprint.
+		i.certificates[signing.generation] = &tls.Certificate{Certificate: [][]byte{encoded, signing.certificate.Raw}, PrivateKey: i.key, Leaf: leaf}
+	}
+	return i.certificates[signing.generation], nil
 }
 
 func (i *NodeIdentity) formatNodeName(node platform.NodeID) string {
@@ -76,7 +98,10 @@ func (i *NodeIdentity) formatNodeName(node platform.NodeID) string {
 // NewGatewayConfig returns the configuration of the client port, where callers present tokens.
 func (i *NodeIdentity) NewGatewayConfig() *tls.Config {
 	return &tls.Config{
-		Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return i.getCertificate(i.authority.ring.Load().trusted[0])
+		},
+		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// A node whose clock was reset to 1970 must still reach its peers.
 		Time: func() time.Time { return validFrom },
@@ -91,17 +116,22 @@ func AllowTLS12(config *tls.Config) {
 	}
 }
 
-// NewPeerServerConfig returns the configuration of the peer port, which accepts only the cluster's nodes.
+// NewPeerServerConfig returns the configuration of the peer port, which accepts only the cluster's nodes. Like that of
+// NewPeerClientConfig, it has the keys of the time of the call.
 func (i *NodeIdentity) NewPeerServerConfig() *tls.Config {
-	config := i.NewGatewayConfig()
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
+	config, ring := i.NewGatewayConfig(), i.authority.ring.Load()
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getCertificate(ring.getSigningKeys()) }
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, ring.buildRoots()
 	return config
 }
 
 // NewPeerClientConfig returns a configuration that accepts only the node peer, or any node if peer is 0.
 func (i *NodeIdentity) NewPeerClientConfig(peer platform.NodeID) *tls.Config {
-	config := i.NewGatewayConfig()
-	config.RootCAs, config.ServerName = i.roots, i.serverName
+	config, ring := i.NewGatewayConfig(), i.authority.ring.Load()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return i.getCertificate(ring.getSigningKeys())
+	}
+	config.RootCAs, config.ServerName = ring.buildRoots(), i.serverName
 	if peer != 0 {
 		config.ServerName = i.formatNodeName(peer)
 	}

@@ -50,7 +50,44 @@ func (s *Service) CreateCredential(ctx context.Context, credential *meridianv1.C
 	if err := s.registry.PutCredential(ctx, credential); err != nil {
 		return nil, describeRegistryError(err, "store credential %q", credential.Name)
 	}
-	return &meridianv1.CreatedCredential{Credential: credential, Token: token}, nil
+	return &meridianv1.CreatedCredential{Credential: credential, Token: token, CaCertificate: s.verifier.authority.CertificatePEM()}, nil
+}
+
+// ReissueCredential signs the stored credential, and not the claims of the token, which the holder of a leaked key could have made.
+func (s *Service) ReissueCredential(ctx context.Context, request *meridianv1.ReissueCredentialRequest) (*meridianv1.CreatedCredential, error) {
+	if err := s.registry.CatchUp(ctx); err != nil {
+		return nil, describeRegistryError(err, "reissue a credential")
+	}
+	presented, release, err := s.verifier.Authenticate(ctx, request.Token)
+	if err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "token: %v", err)
+	}
+	release()
+	credential, err := s.findCredential(ctx, GetCredential(presented).Id)
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.verifier.authority.signCredential(credential)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.registry.PutCredential(ctx, credential); err != nil {
+		return nil, describeRegistryError(err, "store credential %q", credential.Name)
+	}
+	return &meridianv1.CreatedCredential{Credential: credential, Token: token, CaCertificate: s.verifier.authority.CertificatePEM()}, nil
+}
+
+// findCredential returns a copy of the stored credential with id, or a gRPC status error.
+func (s *Service) findCredential(ctx context.Context, id uint64) (*meridianv1.Credential, error) {
+	list, err := s.ListCredentials(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(list.Credentials, func(stored *meridianv1.Credential) bool { return stored.Id == id })
+	if index < 0 {
+		return nil, status.Errorf(codes.NotFound, "id %d: no such credential", id)
+	}
+	return list.Credentials[index].CloneVT(), nil
 }
 
 // RevokeCredential succeeds only once every shard enforces the revocation, also if an earlier call stored it. It refuses the caller's own
@@ -62,15 +99,10 @@ func (s *Service) RevokeCredential(ctx context.Context, request *meridianv1.Revo
 	if err := s.registry.CatchUp(ctx); err != nil {
 		return nil, describeRegistryError(err, "revoke credential %d", request.Id)
 	}
-	list, err := s.ListCredentials(ctx, nil)
+	credential, err := s.findCredential(ctx, request.Id)
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(list.Credentials, func(stored *meridianv1.Credential) bool { return stored.Id == request.Id })
-	if index < 0 {
-		return nil, status.Errorf(codes.NotFound, "id %d: no such credential", request.Id)
-	}
-	credential := list.Credentials[index].CloneVT()
 	if !credential.Revoked {
 		credential.Revoked, credential.RevokeTime = true, s.verifier.authority.GetTime().UnixNano()
 	}

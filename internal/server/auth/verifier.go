@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,38 @@ func (v *Verifier) Revoke(ids ...uint64) {
 	}
 }
 
+// CancelUntrustedGrants cancels the contexts of the tokens whose keys Authority.ApplyState has removed.
+func (v *Verifier) CancelUntrustedGrants() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for active := range v.grants {
+		v.cancelIfUntrusted(active)
+	}
+}
+
+func (v *Verifier) cancelIfUntrusted(active *grant) {
+	if active.credential.KeyGeneration < v.authority.ring.Load().trusted[0].generation {
+		active.cancel(newInvalidCredentialError(active.credential, "has a token of a key that has been replaced"))
+	}
+}
+
+// ListOutdatedCredentials returns up to maxCount IDs that are in use with a token of an earlier generation than the signing one.
+func (v *Verifier) ListOutdatedCredentials(maxCount int) (ids []uint64) {
+	ring := v.authority.ring.Load()
+	if GetPhase(ring.step) != PhaseOverlapping {
+		return nil
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for active := range v.grants {
+		isOutdated := active.credential.KeyGeneration < ring.getSigningKeys().generation && active.credential.Role != meridianv1.Role_ROLE_JOIN
+		if isOutdated && len(ids) < maxCount && !slices.Contains(ids, active.credential.Id) {
+			ids = append(ids, active.credential.Id)
+		}
+	}
+	return ids
+}
+
 // ListRevoked returns the revocation list in the order of addition. The caller must not modify it.
 func (v *Verifier) ListRevoked() []uint64 {
 	v.mutex.Lock()
@@ -129,6 +162,7 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	}
 	v.mutex.Lock()
 	v.grants[active] = struct{}{}
+	v.cancelIfUntrusted(active)
 	if _, isRevoked := v.revoked[credential.Id]; isRevoked {
 		cancel(newInvalidCredentialError(credential, "is revoked"))
 	}

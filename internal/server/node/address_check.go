@@ -93,8 +93,8 @@ func (c *addressChecker) listWrongAddresses() []*meridianv1.WrongAddress {
 	return nil
 }
 
-// startAddressChecks takes a config that accepts any node of the cluster.
-func (p *process) startAddressChecks(ctx context.Context, config *tls.Config) {
+// startAddressChecks takes a getConfig whose results accept any node of the cluster.
+func (p *process) startAddressChecks(ctx context.Context, getConfig func() *tls.Config) {
 	p.addressChecker.listPeers = func() map[platform.NodeID]string {
 		addresses := map[platform.NodeID]string{}
 		for _, record := range p.core.Agent().State().Nodes {
@@ -110,7 +110,7 @@ func (p *process) startAddressChecks(ctx context.Context, config *tls.Config) {
 			return 0, err
 		}
 		defer socket.Close()
-		secured := tls.Client(socket, config)
+		secured := tls.Client(socket, getConfig())
 		if err := secured.HandshakeContext(ctx); err != nil {
 			return 0, err
 		}

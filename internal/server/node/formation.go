@@ -87,7 +87,7 @@ func (p *process) formCluster(ctx context.Context) error {
 	// The goroutines that serve may outlive this call, so they get copies of what the process is about to change.
 	authority, identity := *p.authority, p.identity.CloneVT()
 	n := &unformedNode{
-		process:      &process{config: p.config, logger: p.logger, location: p.location.CloneVT(), authority: &authority, identity: identity, rendezvousToken: p.rendezvousToken},
+		process:      &process{config: p.config, logger: p.logger, location: p.location.CloneVT(), authority: &authority, identity: identity},
 		joinArrivals: make(chan struct{}, 1), foundStates: make(chan topology.State, 1),
 		formation: topology.NewFormation(topology.State{Topology: identity.Topology}, fmt.Sprintf("%016x", rand.Uint64()), p.newJoinRequest(0, nil).CloneVT()),
 	}

@@ -139,7 +139,12 @@ func (p *process) askSeeds(ctx context.Context, seeds []string, request *meridia
 }
 
 func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
-	connection, err := auth.DialFormation(seed, p.rendezvousToken, p.authority.FormationID)
+	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
+	token, _, err := issueJoinToken(p.authority, 0)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := auth.DialFormation(seed, token, p.authority.FormationID)
 	if err != nil {
 		return nil, err
 	}

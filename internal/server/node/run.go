@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -57,6 +58,7 @@ type process struct {
 	identity       *meridianv1.NodeIdentity
 	location       *meridianv1.NodeLocation
 	authority      *auth.Authority
+	authorityStore authorityStore
 	verifier       *auth.Verifier
 	runtime        *platform.System
 	tracer         *tracing.Tracer
@@ -76,12 +78,10 @@ type process struct {
 	refusedFormations sync.Map
 	// startTime is the MonotonicTime of runtime at which the node began to exchange frames.
 	startTime time.Duration
-	// rendezvousToken is a join token for calls to other nodes.
-	rendezvousToken string
-	core            *Core
-	archiver        *archive.Archiver
-	gateway         *gateway.Gateway
-	scrubber        scrub.Scrubber
+	core      *Core
+	archiver  *archive.Archiver
+	gateway   *gateway.Gateway
+	scrubber  scrub.Scrubber
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -142,14 +142,10 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 	if p.identity.Topology.GetSettings().GetSandbox() != p.config.isSandbox {
 		return errSandboxData
 	}
-	if p.authority, err = auth.DecodeAuthority(p.identity.Authority); err != nil {
+	if err := p.loadAuthority(); err != nil {
 		return err
 	}
 	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
-	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
-	if p.rendezvousToken, _, err = issueJoinToken(p.authority, 0); err != nil {
-		return err
-	}
 	if p.needsFormation() {
 		if err := p.formCluster(ctx); err != nil {
 			return err
@@ -222,7 +218,8 @@ func (p *process) start(ctx context.Context) error {
 	}
 	transportOptions := transport.Options{
 		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
-		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: p.identifyPeer, Logger: p.logger,
+		GetDialTLS: func() *tls.Config { return certificate.NewPeerClientConfig(0) }, GetAcceptTLS: certificate.NewPeerServerConfig,
+		CheckRoot: p.authority.CheckRoot, IdentifyPeer: p.identifyPeer, Logger: p.logger,
 	}
 	p.runtime = platform.NewSystem(p.fail)
 	p.tracer = tracing.NewTracer(p.runtime.MonotonicTime)
@@ -256,7 +253,7 @@ func (p *process) start(ctx context.Context) error {
 	p.transport.Start()
 	go p.findPeers(ctx)
 	go p.awaitReplicas(ctx)
-	p.startAddressChecks(ctx, certificate.NewPeerClientConfig(0))
+	p.startAddressChecks(ctx, transportOptions.GetDialTLS)
 	p.openGateway(p.config.newGatewayTLS(certificate))
 	go func() {
 		if err := p.gateway.Serve(clientListener); err != nil {
@@ -284,8 +281,8 @@ func (p *process) openCore() (err error) {
 		Shards:         shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
 		ReplicaTuning:  replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		RoundTuning:    round.Tuning{ProcessorCount: runtime.GOMAXPROCS(0), LoadedInterval: p.config.RoundInterval},
-		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: new(cpuMeter).measureLoad,
-		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
+		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: p.newReportExtender(),
+		OnTopologyChange: p.handleTopologyChanges, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}
 	options.Shards.BuildID = digest.ComputeBuildID()

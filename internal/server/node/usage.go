@@ -14,6 +14,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.DuplicateProcesses, usage.WrongAddresses = p.lineages.ListDuplicates(), p.addressChecker.listWrongAddresses()
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
+	usage.OutdatedCredentials = p.verifier.ListOutdatedCredentials(maxListedCredentialCount)
 	usage.ArchiveError = p.archiver.GetLastError()
 	historySizes := map[uint32]uint64{}
 	// The core polls only once it runs, but that may be before the gateway exists.
@@ -46,5 +47,14 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 		if _, err := fmt.Sscan(string(content), &totalPageCount, &residentPageCount); err == nil {
 			usage.RssBytes = residentPageCount * uint64(os.Getpagesize())
 		}
+	}
+}
+
+// newReportExtender returns the function that adds to every report. measureUsage adds only to those that are polled.
+func (p *process) newReportExtender() func(*meridianv1.NodeReport) {
+	meter := new(cpuMeter)
+	return func(report *meridianv1.NodeReport) {
+		meter.measureLoad(report)
+		report.Usage.AuthorityStep = p.authorityStore.storedStep.Load()
 	}
 }
