@@ -46,11 +46,9 @@ func (h *Host) runPass() {
 	h.usedInput = in.reset()
 	h.processGroups()
 	if mirror := h.options.LogMirror; mirror != nil {
-		mirror.pending = append(mirror.pending, h.writes.records[h.writes.sharing.heldCount:]...)
+		mirror.pending = append(mirror.pending, h.writes.records...)
 	}
-	if !h.deferWrites() {
-		h.writes.flush(h.log, h.now)
-	}
+	h.writes.flush(h.log, h.now)
 	h.flushOutbox()
 	h.startFollowerBatches()
 	if h.isStatusStale {
@@ -122,7 +120,6 @@ func (h *Host) handleMessage(m *message) {
 	case g != nil && m.kind == messageCheckpointQuery:
 		g.handleCheckpointQuery(m)
 	case g != nil && g.replica == m.to:
-		h.writes.sharing.recordMessage(m)
 		g.handleMessage(m)
 	case m.kind == messageRaft && m.raft.GetType() == raftpb.MsgHeartbeat && !h.changingGroups[m.group]:
 		h.outbox.addMessage(&message{kind: messageMissing, group: m.group, from: m.to, to: m.from})

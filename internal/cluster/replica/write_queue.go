@@ -16,7 +16,6 @@ type writeQueue struct {
 	// records and firstSegment form the next append, which is atomic.
 	records      []wal.Record
 	firstSegment uint64
-	sharing      syncSharing
 	// pending lists the writes that are not durable, oldest first. flushedCount of them have been appended.
 	pending      []pendingWrite
 	flushedCount int
