@@ -30,10 +30,6 @@ const (
 // message costs more than the message, so cycles start on a timer and nothing else wakes the loop. The choice
 // counts connections and not messages, so that a few callers who wait for each response are never slowed.
 type Loop struct {
-	// WaitForCycle, if set before the first connection, may replace the timer's sleep, and reports whether it has. readTime is
-	// the time that the last cycle took for its reads.
-	WaitForCycle func(readTime time.Duration) (hasWaited bool)
-
 	poller       *poller
 	pollInterval time.Duration
 	afterReads   func()
@@ -142,15 +138,12 @@ func (l *Loop) runCycles() {
 		cycleStartTime := l.getElapsedTime()
 		l.activity.advanceWindow(cycleStartTime)
 		l.handleEvents()
-		readTime := l.getElapsedTime() - cycleStartTime
 		nextWriteTime := l.runDueWrites()
 		switch {
 		case len(l.events) == maxEventCount:
 			runtime.Gosched()
 		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
-			if l.WaitForCycle == nil || !l.WaitForCycle(readTime) {
-				time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
-			}
+			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(nextWriteTime)
 		}

@@ -198,7 +198,6 @@ func (r *route) removeAnsweredCalls(replies []Reply) []Reply {
 // handleReplyFrame ignores the rest of a malformed frame.
 func (r *Router) handleReplyFrame(source platform.NodeID, frame []byte) {
 	r.recordFrame(source)
-	r.options.Rounds.RecordArrival()
 	reader := codec.NewReader(frame)
 	if reader.Fixed64() != r.incarnation {
 		return

@@ -41,7 +41,6 @@ func (g *Gateway) startEventLoops() {
 			g.options.Logger.Info("client connections are served without event loops", "error", err)
 			return
 		}
-		loop.WaitForCycle = g.options.Rounds.NewPollTimer(g.socketLifetime.Done()).WaitForCycle
 		context.AfterFunc(g.socketLifetime, loop.Close)
 		g.loops = append(g.loops, loop)
 	}

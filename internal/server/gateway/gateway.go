@@ -20,7 +20,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
-	"github.com/dovetailforge/meridian/internal/cluster/round"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -68,8 +67,6 @@ type Options struct {
 	// IsCatchingUp, if set, is true while the node applies the entries that it missed. It then answers no pings.
 	IsCatchingUp func() bool
 	Logger       *slog.Logger
-	// Rounds may be nil. The event loops poll at its phases.
-	Rounds *round.Scheduler
 	// Tracer may be nil. Its clock is Runtime.MonotonicTime.
 	Tracer *tracing.Tracer
 	// Budgets bounds the memory of requests and responses. The zero value means admission.DefaultBudgets.

@@ -26,7 +26,6 @@ func (p *process) openGateway(config *tls.Config) {
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Rounds:     p.core.rounds,
 		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer, RecoveryTime: admission.NodeRecoveryTime,
 		Adviser: steering.NewAdviser(p.location.ClientAddress, (&gatewayCache{core: p.core}).listGateways),
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
