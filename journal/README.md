@@ -115,6 +115,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Operations
 
+- [Rotating the authority](authority-rotation.md)
 - [Load balancers, proxies and advertised addresses](proxies-and-addresses.md)
 - [A one-node ledger for a game's tests](sandbox.md)
 - [A consistent cut for backups](backup.md)
