@@ -55,7 +55,7 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	if c.link != source && (source.leader == nil || source.leader.link != source) {
 		return completions, ErrClosed
 	}
-	if len(batch) == 0 && source == c.link {
+	if source.receiveTime = now; len(batch) == 0 && source == c.link {
 		c.recordLiveness(now)
 	} else if source == c.link && c.renewalNode.link != nil {
 		c.hasTransferEnded = true

@@ -5,7 +5,7 @@ import "time"
 const (
 	// retiredLinkInterval is the period at which a retired link is checked for calls.
 	retiredLinkInterval = 20 * time.Millisecond
-	// retiredLinkFactor multiplies Options.FailoverTimeout to give the longest life of a retired link, whose node is not pinged.
+	// retiredLinkFactor multiplies Options.FailoverTimeout to give the longest life of a retired link.
 	retiredLinkFactor = 20
 )
 
@@ -45,7 +45,7 @@ func (c *Client) switchHomeLink(previous, next *link) {
 	c.replaceLink(next)
 }
 
-// retireLink makes retired a direct link that gets no new call, and closes it once it has none. If it fails or expires
+// retireLink makes retired a direct link that gets no new call, and closes it once it has none. If it fails, becomes silent or expires
 // first, its calls move to the home link.
 func (c *Client) retireLink(retired *link) {
 	retired.leader = &leader{address: retired.address, link: retired, isRetired: true}
@@ -53,15 +53,29 @@ func (c *Client) retireLink(retired *link) {
 }
 
 func (c *Client) closeIfUnused(retired *link, expiryTime time.Duration) {
+	now, oldestTime := c.getElapsedTime(), never
 	for pending := range c.table.iteratePending {
-		if pending.directLink == retired && c.getElapsedTime() < expiryTime {
-			time.AfterFunc(retiredLinkInterval, func() {
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				c.closeIfUnused(retired, expiryTime)
-			})
-			return
+		if pending.directLink == retired {
+			oldestTime = min(oldestTime, pending.submitTime)
 		}
 	}
-	c.closeDirectLink(retired)
+	if retired.input.hasAdvancedInFrame() {
+		retired.receiveTime = now
+	}
+	// A client may relocate for another reason just after its node has been paused or cut off.
+	silence, pingDelay := now-max(retired.receiveTime, oldestTime), c.getPingDelay()
+	hasIgnoredPing := retired.pingTime > retired.receiveTime && now-retired.pingTime >= pingDelay
+	if oldestTime == never || now >= expiryTime || hasIgnoredPing && silence >= pingDelayDivisor*pingDelay {
+		c.closeDirectLink(retired)
+		return
+	}
+	if silence >= pingDelay && retired.pingTime <= retired.receiveTime {
+		retired.pingTime = now
+		retired.sendPing()
+	}
+	time.AfterFunc(retiredLinkInterval, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.closeIfUnused(retired, expiryTime)
+	})
 }

@@ -50,6 +50,8 @@ type link struct {
 	// leader is nil for the home link. A direct link has its own sendQueue, under the client's mutex.
 	leader    *leader
 	sendQueue []uint64
+	// receiveTime is when the last batch arrived, and pingTime when a retired link was last pinged.
+	receiveTime, pingTime time.Duration
 	// hasSentGetRoutes is set once a direct link has asked for is_busy in that way.
 	hasSentGetRoutes bool
 	// isFollowing is set once the link has sent FollowCluster, and advice is the latest response to that.
