@@ -6,7 +6,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -59,7 +58,6 @@ type Client struct {
 	book       addressBook
 	relocation relocation
 	router     router
-	hedger     hedger
 	// subscriptions holds those that are not closed.
 	subscriptions map[subscriptionKey]*Subscription
 	// lastSubscriptionID is that of the latest Subscription.
@@ -160,7 +158,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 		c.armTimer(now, min(c.livenessTime+c.getPingDelay(), added.deadline))
 	}
 	c.expiryScanTime = min(c.expiryScanTime, added.deadline)
-	c.armTimer(now, min(now+cmp.Or(c.options.HedgeDelay, c.getPingDelay()), added.deadline))
+	c.armTimer(now, min(now+c.getPingDelay(), added.deadline))
 	c.queueCall(added)
 	if kind == kindSession {
 		c.updateRenewalLink(added)

@@ -133,13 +133,6 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		c.observeCode(now, failure.GetCode())
 	}
 	answered := c.table.findCall(response.tag)
-	if answered != nil && c.isHedgeLink(source) {
-		if class != classNoResult {
-			return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
-		}
-		c.retryHedge(response.tag)
-		return completions
-	}
 	if answered != nil && c.isRenewalLink(source) {
 		if class != classNoResult {
 			return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
@@ -161,7 +154,6 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		return completions
 	}
 	if class != classNoResult {
-		c.hedger.addAnswer()
 		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
 		if answered.isRenewal {
 			c.hasTransferEnded = false

@@ -261,7 +261,7 @@ func (c *Client) buildBatch(target *link, batch []byte, directLinks []*link) ([]
 
 // appendCalls moves calls from sendQueue, which belongs to target, to batch.
 func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, now time.Duration) []byte {
-	tags, takenCount, isCopy := *sendQueue, 0, c.isRenewalLink(target) || c.isHedgeLink(target)
+	tags, takenCount, isCopy := *sendQueue, 0, c.isRenewalLink(target)
 	for ; takenCount < len(tags) && len(batch) < fullBatchBytes; takenCount++ {
 		queued := c.table.findCall(tags[takenCount])
 		if queued == nil || queued.deadline <= now || !isCopy && !queued.usesLink(target) {

@@ -43,8 +43,6 @@ type Options struct {
 	// another. Each client adds up to a quarter of it as jitter. The default is 200 ms, so that a client has
 	// left a paused node when its shards have new leaders.
 	FailoverTimeout time.Duration
-	// HedgeDelay, unless it is 0, is the age at which a call without an answer is also sent through a second node.
-	HedgeDelay time.Duration
 	// MaxPendingCount and MaxPendingBytes bound the calls that have no result yet. The defaults are
 	// 8,192 calls and 64 MiB. Session calls are exempt.
 	MaxPendingCount, MaxPendingBytes int

@@ -101,7 +101,7 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.recallOverdueCalls(now, timerDelay), c.retries.QueueDueRetries(now), c.hedgeOverdueCalls(now))
+	nextTime := min(c.expiryScanTime, c.recallOverdueCalls(now, timerDelay), c.retries.QueueDueRetries(now))
 	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}
