@@ -70,6 +70,9 @@ func startRouters(c *testCluster) (routers []*routing.Router) {
 	slotMap := command.NewSlotMap(c.nodeCount / 3)
 	for _, member := range c.listMembers() {
 		options := routing.Options{NodeID: member.ID, Runtime: c.nodes[member.ID].Process(), Network: c.networks[member.ID]}
+		options.Rounds = round.NewScheduler(round.Options{Runtime: options.Runtime, GetClusterTime: c.WallTime, Tuning: round.Tuning{ProcessorCount: 8}})
+		options.Rounds.SetPeerCount(min(c.nodeCount-1, c.maxDirectCount))
+		c.networks[member.ID].Rounds = options.Rounds
 		routers = append(routers, routing.NewRouter(options, slotMap))
 	}
 	for index, leaderIndex := range c.Random().Perm(c.nodeCount)[:c.nodeCount/3] {
@@ -84,7 +87,7 @@ func startRouters(c *testCluster) (routers []*routing.Router) {
 }
 
 // BenchmarkClusterCosts counts what the routers and relays of a simulated cluster send for each action
-// and its read. It derives the writes from the transport's pauses, and leaves out Raft.
+// and its read. It derives the writes from the rounds of machines with 8 processors, and leaves out Raft.
 func BenchmarkClusterCosts(b *testing.B) {
 	for _, size := range []struct{ nodeCount, machineCount, actionsPerSecond int }{
 		{10, 10, 60_000}, {48, 48, 240_000}, {100, 100, 60_000}, {100, 100, 600_000},
@@ -114,21 +117,13 @@ func measureCosts(b *testing.B, shape clusterShape, actionsPerSecond int) {
 	}
 	runActions()
 
-	connectionCounts, writeTimes := map[platform.NodeID]int{}, map[nodePair]time.Duration{}
-	for pair := range c.connections {
-		connectionCounts[pair.source]++
-	}
+	writeTimes := map[nodePair]time.Duration{}
 	isExternal := func(pair nodePair) bool { return c.getMachine(pair.source) != c.getMachine(pair.destination) }
 	var frameCount, writeCount, externalWriteCount, externalSocketCount float64
 	packets := packetCounter{unansweredTimes: map[nodePair]time.Duration{}}
-	// An action and a read are each routed and received once.
-	callsPerSecond := 4 * float64(actionsPerSecond) / float64(c.nodeCount)
-	c.onSend = func(pair nodePair, service platform.Service) {
+	c.onSend = func(pair nodePair, _ platform.Service) {
 		if frameCount++; writeTimes[pair] < c.Now() {
-			interval := round.Tuning{ProcessorCount: 8}.ComputeInterval(connectionCounts[pair.source], callsPerSecond)
-			if service == platform.ServiceRelay {
-				interval /= 2
-			}
+			interval := c.networks[pair.source].Rounds.GetInterval()
 			writeTimes[pair] = c.Now().Truncate(interval) + interval
 			if writeCount++; isExternal(pair) {
 				externalWriteCount++

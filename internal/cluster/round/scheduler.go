@@ -17,8 +17,8 @@ const (
 	PhaseSend Phase = iota
 	// PhasePropose follows when the frames that the other nodes wrote at PhaseSend have arrived. The node's leaders propose.
 	PhasePropose
-	// PhaseRelay occurs twice in a round, at times that differ between nodes. The node writes the frames that take a relay. If those
-	// left at PhaseSend, they would wait for a whole round on each relay.
+	// PhaseRelay is at a time that differs between nodes. The node writes the frames that take a relay. If those
+	// left at PhaseSend, they would wait for a whole round on each relay, instead of half of one.
 	PhaseRelay
 	phaseCount
 )
@@ -144,7 +144,7 @@ func (s *Scheduler) getDelay(phase Phase) time.Duration {
 	case PhasePropose:
 		offset = s.proposeOffset.Load()
 	case PhaseRelay:
-		period, offset = period/2, s.relayOffset
+		offset = s.relayOffset
 	}
 	return time.Duration(period - (s.options.GetClusterTime()%period+period-offset%period)%period)
 }
