@@ -23,7 +23,7 @@ func makeFilterName(number uint64) string { return makeFileName(number, filterSu
 // findFilterCopy returns the usable copy of the filter of archived, or nil.
 func (v *version) findFilterCopy(archived *run) *run {
 	for _, copied := range v.filterCopies {
-		if copied.number == archived.number && !copied.isDamaged.Load() {
+		if archived.objects != nil && copied.number == archived.number && !copied.isDamaged.Load() {
 			return copied
 		}
 	}

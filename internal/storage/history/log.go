@@ -144,7 +144,7 @@ func (l *Log) TakeDigest() uint64 {
 func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAddress, isLate bool) bool {
 	if record.Result != nil || record.Error != nil {
 		key := makeRequestKey(record.Actor, record.RequestId)
-		l.recentRequests.addKey(key)
+		l.recentRequests.addKey(key, address)
 		l.memtable.addPosting(indexRequest, key, address)
 	}
 	if record.Error != nil {

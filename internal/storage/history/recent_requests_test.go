@@ -16,7 +16,7 @@ func TestRecentRequestsRecognizeDelayedKeys(t *testing.T) {
 		if !recent.isNew(key) {
 			doubtfulCount++
 		}
-		recent.addKey(key)
+		recent.addKey(key, recordAddress(index))
 		keys = append(keys, key)
 		if added := keys[random.IntN(len(keys))]; recent.isNew(added) || recent.isNew(key) {
 			t.Fatalf("key %x or %x is new after it was added", added, key)
@@ -24,5 +24,27 @@ func TestRecentRequestsRecognizeDelayedKeys(t *testing.T) {
 	}
 	if doubtfulCount > keyCount/200 {
 		t.Errorf("%d of %d new keys need a search, expected at most 0.5%%", doubtfulCount, keyCount)
+	}
+}
+
+func TestRecentRequestsVouchOnlyForTheAddressesThatTheyCover(t *testing.T) {
+	const keyCount, coveredCount = 5000, 1500
+	recent, random := new(recentRequests), rand.New(rand.NewPCG(1, 2))
+	recent.allocateGenerations(1024)
+	var keys []uint64
+	doubtfulCount := 0
+	for address := range recordAddress(keyCount) {
+		key := random.Uint64() | unorderedRequestBit
+		if address > coveredCount && !recent.isNewFrom(key, address-coveredCount) {
+			doubtfulCount++
+		}
+		recent.addKey(key, address)
+		keys = append(keys, key)
+		if added := random.IntN(len(keys)); recent.isNewFrom(keys[added], recordAddress(random.IntN(added+1))) {
+			t.Fatalf("the key at address %d is new after %d further keys", added, len(keys)-added)
+		}
+	}
+	if doubtfulCount > keyCount/100 {
+		t.Errorf("%d of %d new keys need a search, expected at most 1%%", doubtfulCount, keyCount)
 	}
 }

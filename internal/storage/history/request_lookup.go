@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -82,12 +83,15 @@ func (l *Log) SetRequestLookup(encoded []byte) error {
 // of that ID it may read any run, and waits for the archive if it needs that, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
 func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridianv1.TransactionRecord {
-	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
+	key := makeRequestKey(actor, requestID[:])
+	if key < unorderedRequestBit && l.recentRequests.isNew(key) {
 		return nil
 	}
 	var known loggedLookup
 	if l.lookup.actor == actor && l.lookup.requestID == requestID {
-		known = l.lookup
+		if known = l.lookup; l.recentRequests.isNewFrom(key, known.endAddress) {
+			return known.records
+		}
 	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
@@ -113,35 +117,57 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 		return nil, true
 	}
 	key := makeRequestKey(actor, requestID[:])
-	mayContain := func(searched *run) bool {
-		isPossible, _ := searched.mayContainRequest(key, readCached)
-		return isPossible
-	}
-	for _, searched := range current.archived {
-		if searched.objects.firstAddress >= current.firstLocalAddress || !searched.mayContain(indexRequest, key, key) {
-			continue
-		}
-		if key < unorderedRequestBit {
-			return nil, false
-		}
-		if isPossible, _ := cmp.Or(current.findFilterCopy(searched), searched).mayContainUnordered(key, readCached); isPossible {
-			return nil, false
-		}
-	}
 	endAddress := current.getFirstAddress(len(current.runs))
-	if index := slices.IndexFunc(current.runs, mayContain); index >= 0 {
+	if key >= unorderedRequestBit {
+		if !current.lacksUnorderedKey(key) {
+			return nil, false
+		}
+	} else if endAddress = current.findFirstCandidate(key); endAddress < current.getFirstAddress(len(current.runs)) {
 		// A backlog has many delayed requests, which recentRequests checks faster than a lookup.
-		if endAddress = current.getFirstAddress(index); !l.recentRequests.isRemembered(key) || endAddress < current.droppableAddress {
+		if !l.recentRequests.isRemembered(key) || endAddress < max(current.droppableAddress, current.firstLocalAddress) {
 			return nil, false
 		}
 	}
 	return &RequestLookup{actor: actor, requestID: requestID, endAddress: endAddress}, true
 }
 
+// findFirstCandidate returns the start of the oldest run that may have the time-ordered key, or else the end of the runs.
+func (v *version) findFirstCandidate(key uint64) recordAddress {
+	for _, searched := range v.archived {
+		if searched.objects.firstAddress < v.firstLocalAddress && searched.mayContain(indexRequest, key, key) {
+			return searched.objects.firstAddress
+		}
+	}
+	index := 0
+	for index < len(v.runs) && !v.runs[index].mayContain(indexRequest, key, key) {
+		index++
+	}
+	return v.getFirstAddress(index)
+}
+
+// lacksUnorderedKey reports whether the cached filters show that no run has key. It first starts to load the lines of all, so
+// that their cache misses overlap.
+func (v *version) lacksUnorderedKey(key uint64) bool {
+	lines := make([]*filterLine, 0, 64)
+	for _, filtered := range v.filteredRuns {
+		line, _ := filtered.findFilterLine(key, readCached)
+		if line == nil {
+			return false
+		}
+		cpucache.Prefetch(line)
+		lines = append(lines, line)
+	}
+	return !slices.ContainsFunc(lines, func(line *filterLine) bool { return line.mayContain(key) })
+}
+
 // summarizeRequests sets the fields of v that ScreenRequest needs.
 func (v *version) summarizeRequests(manifest ArchiveManifest) {
 	for _, listed := range slices.Concat(v.archived, v.runs) {
 		v.maxRequestTime = max(v.maxRequestTime, int64(listed.requests.maxOrderedKey>>requestHashBits))
+		isSearched := listed.objects == nil || listed.objects.firstAddress < v.firstLocalAddress
+		if isSearched && listed.trees[indexRequest].maxKey >= unorderedRequestBit {
+			v.filteredRuns = append(v.filteredRuns, cmp.Or(v.findFilterCopy(listed), listed))
+		}
 	}
 	v.droppableAddress = makeAddress(min(manifest.getDroppablePageCount(), maxAddress.getPageNumber()), 0)
 }

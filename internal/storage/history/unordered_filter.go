@@ -51,24 +51,34 @@ func (r *run) locateFilterBlock(node uint32) (key blockKey, nodeCount uint32) {
 	return key, min(nodesPerBlock, filter.endNode-key.firstNode)
 }
 
-// mayContainUnordered reports whether the run may have key, which has unorderedRequestBit. A run of the first four releases has no filter.
-func (r *run) mayContainUnordered(key uint64, mode readMode) (bool, error) {
-	filter := &r.trees[indexRequestFilter]
-	if filter.firstNode >= filter.endNode {
-		return true, nil
-	}
-	node, offset := r.locateFilterLine(key, filter.endNode-filter.firstNode)
-	hash := mixKey(key)
-	data, err := r.readFilterNode(node, mode, hash%filterAdmissionDivisor == 0)
-	if err != nil {
-		return true, err
-	}
-	line := data[offset:][:filterLineBytes]
-	var missingBits uint64
+type filterLine [filterLineBytes]byte
+
+func (l *filterLine) mayContain(key uint64) bool {
+	hash, missingBits := mixKey(key), uint64(0)
 	for offset := 0; offset < filterLineBytes; offset += 8 {
-		missingBits |= getFilterBit(hash, offset) &^ binary.LittleEndian.Uint64(line[offset:])
+		missingBits |= getFilterBit(hash, offset) &^ binary.LittleEndian.Uint64(l[offset:])
 	}
-	return missingBits == 0, nil
+	return missingBits == 0
+}
+
+// findFilterLine returns the line of key, which has unorderedRequestBit. It returns nil after an error, and for a run of the
+// first four releases, which has no filter.
+func (r *run) findFilterLine(key uint64, mode readMode) (*filterLine, error) {
+	if r.getFilterNodeCount() == 0 {
+		return nil, nil
+	}
+	node, offset := r.locateFilterLine(key, r.getFilterNodeCount())
+	data, err := r.readFilterNode(node, mode, key%filterAdmissionDivisor == 0)
+	if err != nil {
+		return nil, err
+	}
+	return (*filterLine)(data[offset:]), nil
+}
+
+// mayContainUnordered reports whether the run may have key, which has unorderedRequestBit.
+func (r *run) mayContainUnordered(key uint64, mode readMode) (bool, error) {
+	line, err := r.findFilterLine(key, mode)
+	return line == nil || line.mayContain(key), err
 }
 
 // readFilterNode returns the filter's node. If a local run's block would evict another, it is read only with mayEvict.

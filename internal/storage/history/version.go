@@ -18,6 +18,8 @@ type version struct {
 	referenceCount atomic.Int32
 	// maxRequestTime is the highest time of a UUIDv7 in any run, in milliseconds.
 	maxRequestTime int64
+	// filteredRuns has the runs in which an unordered request key is searched, or the copies of their filters.
+	filteredRuns []*run
 	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
 	droppableAddress recordAddress
 }

@@ -702,13 +702,13 @@
   expected_violation: "two results"
   target: ledger
   file: internal/storage/history/request_lookup.go
-  original: "= true, known.endAddress"
-  mutated: "= true, known.endAddress<<20"
+  original: "l.recentRequests.isNewFrom(key, known.endAddress) {"
+  mutated: "true {"
 - name: screen-ignores-archived-runs
   test: TestLoggedLookupGivesTheResultOfAFullSearchWithoutTheArchive
   file: internal/storage/history/request_lookup.go
-  original: "if searched.objects.firstAddress >= current.firstLocalAddress || "
-  mutated: "if true || "
+  original: " || listed.objects.firstAddress < v.firstLocalAddress"
+  mutated: ""
 - name: drop-index-without-verification
   test: TestLocalIndexStaysUntilItsArchivedRunIsReadBackOrReplaced
   file: internal/storage/history/index_drop.go
