@@ -9,9 +9,6 @@ import (
 // The true time of a decision is then between its timestamp and that bound. The shard that decides refuses a command
 // whose result would not be the same at both. The refusal is not stored, so a retry is decided anew.
 
-// uncertainTimeRetryMs is about the interval at which a node's bounds of the time can change.
-const uncertainTimeRetryMs = 500
-
 // SetLatestTime sets the upper bound of the time of the present entry, which BeginEntry has set to its wall time.
 func (s *Shard) SetLatestTime(latestTime int64) { s.clock.SetLatestTime(latestTime) }
 

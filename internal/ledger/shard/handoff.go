@@ -18,10 +18,6 @@ import (
 // A handoff has no position, so waiting for a reservation could deadlock. The shard declines instead, and
 // the coordinator starts a new attempt that is ordered on both (contention.go).
 
-// defaultMaxHandoffWaitMs is the wait for an acknowledgement from which a shard gets no transaction to decide. It
-// may have failed, and only an ordered attempt could then be cancelled.
-const defaultMaxHandoffWaitMs = 150
-
 // canHandOff reports whether the sole participant of a new transaction should decide it.
 func (t *transactionProtocol) canHandOff(f *fragment) bool {
 	return len(f.participants) == 1 && mayEndOnAccounts(&f.command) && (f.command.Type != command.TypeRead || t.hasContentionRules()) &&

@@ -97,3 +97,23 @@ func (m *peerMonitor) findSilentHolder(f *fragment) *meridianv1.Error {
 	}
 	return nil
 }
+
+// getRoundTripMs returns the longest round trip to a shard that f needs.
+func (m *peerMonitor) getRoundTripMs(f *fragment) (roundTripMs uint64) {
+	m.visitAwaitedShards(f, func(shard command.ShardID) { roundTripMs = max(roundTripMs, m.channels.GetRoundTripMs(shard)) })
+	return min(roundTripMs, maxRoundTripMs)
+}
+
+// findOverduePeer returns an error if f needs a shard whose silence is longer than its round trip explains. For an action that is
+// yet to be handed off, which is final, any silence counts.
+func (m *peerMonitor) findOverduePeer(f *fragment) *meridianv1.Error {
+	if !m.channels.HasSilentPeer() || f.decidingShard != 0 && f.command.Type != command.TypeRead {
+		return m.findSilentPeer(f)
+	}
+	return m.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
+		if m.channels.GetSilenceMs(shard) < min(replyRoundTripCount*m.channels.GetRoundTripMs(shard), maxToleratedSilenceMs) {
+			return nil
+		}
+		return m.checkSilence(shard)
+	})
+}

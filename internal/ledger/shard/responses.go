@@ -6,13 +6,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// The delays after which a caller should retry, in milliseconds.
-const (
-	unavailableRetryMs = 10
-	overloadedRetryMs  = 50
-	silentRetryMs      = 100
-)
-
 func newError(code meridianv1.Code, format string, arguments ...any) *meridianv1.Error {
 	return &meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

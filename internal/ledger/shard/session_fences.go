@@ -10,13 +10,6 @@ import (
 // An incarnation ends on its location's shard, and is fenced once no shard can commit under it. This file has the protocol
 // between those two events: a message to every shard, which fences.go handles. Responses depend only on getFencedIncarnation.
 
-const (
-	// confirmationTimeoutMs is how long a call waits for the shards' confirmations.
-	confirmationTimeoutMs = 1000
-	// openRetryWindowMs is added to the first timeout of a session whose open was refused for its fence, since its caller may be backing off.
-	openRetryWindowMs = 5 * confirmationTimeoutMs
-)
-
 // getFencedIncarnation returns the highest incarnation that can commit on no shard, like all before it.
 func (state *session) getFencedIncarnation() uint64 {
 	if len(state.unconfirmed) == 0 {

@@ -7,9 +7,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// splitTimeoutMs is how long a shard that waits for a silent one refuses cross-shard transactions in order to split.
-const splitTimeoutMs = 300
-
 // Split divides a shard: the parent keeps its lower slots and a new shard, the child, gets the rest.
 //
 // The parent first refuses new cross-shard transactions until none of its own is undecided, which takes

@@ -6,25 +6,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-const (
-	// MaxTickMs is the most time that the leader counts in one tick.
-	MaxTickMs = 250
-	// attemptTimeoutMs is the age at which an attempt that can still be cancelled is, unless its peers are slow: see slow_peers.go.
-	attemptTimeoutMs = 2000
-	// pingAgeMs is the age at which a fragment checks that the shards it waits for are alive.
-	pingAgeMs = 100
-	// noQuorumSilenceMs is the silence that no ordinary election explains.
-	noQuorumSilenceMs = 1500
-	// payableRetryIntervalMs is the time between attempts to settle into a full wallet or a blocked account.
-	payableRetryIntervalMs = 1000
-	// maxOutboxBytes is the size of an outbox at which no new transaction may add to it.
-	maxOutboxBytes = 16 << 20
-	// A peer is overloaded if it has left more than maxBacklogCount messages unacknowledged, the
-	// oldest for maxBacklogAgeMs. New transactions that need it would only lengthen its queue.
-	maxBacklogCount = 128
-	maxBacklogAgeMs = 200
-)
-
 // ApplyTick adds elapsedMs of the leader's monotonic time, and acts on what has timed out.
 func (s *Shard) ApplyTick(elapsedMs uint64) {
 	if (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs {
