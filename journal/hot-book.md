@@ -23,7 +23,10 @@ With the tuning of the state machine as well, three replays took 1.5 to 1.7 µs.
 The first runs on a quiet 32-core EPYC guest, under the profiler and before most of that tuning, committed 284,000 to 307,000 actions/s of the 335,000, with a p99 of seconds. Applying was 70% of the profile. Every
 sell is executed six times, on the replicas of its seller's shard and of the book's, and the sellers' side costs more than the book's.
 
-In a local run at 220,000 sells/s, with a quarter of `peak`, the book's leader was 58% busy. The planner then split a shard for its load, which stalled calls for 142 ms.
+In a local run at 220,000 sells/s, with a quarter of `peak`, the book's leader was 58% busy. The planner then split a shard for its load, which stalled calls for 142 ms, and p99 was 61 ms. A later one at 250,000, while
+the shared machine's load average rose from 41 to 82, committed only 96,000 sells/s and split twice.
+
+**The target is not met**, and the highest rate within 50 ms has not been measured on a quiet machine.
 
 ## The tail
 
