@@ -116,6 +116,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Operations
 
+- [Placement by load](placement-by-load.md)
+- [Sites](sites.md)
 - [Rotating the authority](authority-rotation.md)
 - [Load balancers, proxies and advertised addresses](proxies-and-addresses.md)
 - [A one-node ledger for a game's tests](sandbox.md)
