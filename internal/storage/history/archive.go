@@ -186,13 +186,12 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	if err := l.repairReceipts(); err != nil {
 		return false, err
 	}
+	// Each step has its own preconditions, so a damaged object that fails one must not hold back the others.
 	for _, step := range []func() (bool, error){l.storeMissingObject, l.archiveSegments, l.advanceIndex, l.dropSegments, l.dropIndex, l.copyFilters, l.fetchDroppedFiles} {
-		isAdvanced, err := step()
-		if hasAdvanced = hasAdvanced || isAdvanced; err != nil {
-			return hasAdvanced, err
-		}
+		isAdvanced, stepError := step()
+		hasAdvanced, err = hasAdvanced || isAdvanced, errors.Join(err, stepError)
 	}
-	return hasAdvanced, nil
+	return hasAdvanced, err
 }
 
 func (l *Log) archiveSegments() (hasAdvanced bool, err error) {

@@ -355,3 +355,27 @@ func TestIndexIsDeletedOnlyOnceAConfirmedStateAllowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeOfADamagedArchivedRunHoldsBackNoDeletion(t *testing.T) {
+	const maxSegmentCount = 4
+	store := newMemoryStore()
+	replicas := newReplicaSet(t, store, 8<<10)
+	f := replicas[0]
+	replicas.grow(3, 100)
+	oldest := f.log.version.archived[0]
+	store.objects[oldest.objects.getPartName(0)][100] ^= 1
+	var err error
+	for range 12 {
+		replicas.appendRecords(100)
+		for range 4 {
+			f.saveCheckpoint()
+			for range 10 {
+				_, err = f.options.Archive.Advance()
+			}
+			replicateProposals(f)
+		}
+	}
+	if !errors.Is(err, errDamagedObject) || f.countLocalSegments() > maxSegmentCount {
+		t.Fatalf("the archive returned %v and left %v, expected a damaged object and at most %d segments", err, f.listFileNames(), maxSegmentCount)
+	}
+}
