@@ -62,6 +62,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Is one machine slower than with the first release?](one-machine-regression.md)
 - [Pacing entries, and the cost of each entry](batching.md)
 - [The apply path and memory](apply-path.md)
+- [What executing an action costs](execution-cost.md)
 - [What can leave the apply goroutine](output-stage.md)
 - [The cost of a follower](follower-batches.md)
 - [Pauses of the apply goroutine](apply-pauses.md)
