@@ -1,0 +1,124 @@
+#include "call.h"
+
+#include "meridian/requests.h"
+
+namespace meridian::internal {
+namespace {
+
+constexpr int kItemCounterBits = 48;
+
+// Returns kSlotCount, which no shard has, for a request that is never routed.
+std::uint32_t find_slot(const v1::Request& request) {
+  switch (request.body_case()) {
+    case v1::Request::kAction:
+      return compute_slot(request.action().actor());
+    case v1::Request::kRead:
+      if (!request.read().accounts().empty()) return compute_slot(request.read().accounts(0).account());
+      return compute_slot(std::uint64_t{1} << 63 | request.read().book().commodity());
+    case v1::Request::kListOrders:
+      return compute_slot(request.list_orders().account());
+    case v1::Request::kListHistory:
+      return compute_slot(request.list_history().account());
+    case v1::Request::kGetItem:
+      return static_cast<std::uint32_t>(request.get_item().item_id() >> kItemCounterBits) % kSlotCount;
+    default:
+      return kSlotCount;
+  }
+}
+
+// Only successes and 4xx codes are stored under the request ID. Any other code describes one attempt, so it is a rejection only
+// if it also rules out every other copy of the request.
+bool is_rejection(const Call& call) {
+  const v1::Error& error = call.result.response->error();
+  const CodeClass code_class = get_code_class(error.code());
+  if (code_class == CodeClass::kNoResult || code_class > CodeClass::kRejected) return false;
+  if (call.kind == CallKind::kRead || call.is_renewal) return true;
+  if (call.kind == CallKind::kResolve) {
+    return code_class == CodeClass::kRejected &&
+           (!error.closure().sessions_only() || call.result.make_retry().resolve_request().with_session());
+  }
+  if (code_class == CodeClass::kRejected) return true;
+  // A copy may exist with another body, lease or credential.
+  if (call.has_caller_id) return false;
+  // Every copy has the same bytes.
+  if (error.code() == v1::CODE_INVALID_ARGUMENT || error.code() == v1::CODE_LIMIT_EXCEEDED) return true;
+  if (code_class == CodeClass::kFenced) {
+    // An OpenSession has committed. Every copy of an action names the same lease, which is never live again once it was granted.
+    const v1::Request request = call.result.make_retry();
+    return !request.has_open_session() && find_stale_epoch(request, error) <= error.current_epoch();
+  }
+  // A refusal of the credential ends a connection, not an attempt, so every attempt that was sent may have passed.
+  return call.result.attempt_count <= (error.code() == v1::CODE_UNAUTHENTICATED ? 0 : 1);
+}
+
+CallKind get_call_kind(const v1::Request& request) {
+  switch (request.body_case()) {
+    case v1::Request::kAction:
+      return CallKind::kAction;
+    case v1::Request::kResolveRequest:
+      return CallKind::kResolve;
+    case v1::Request::kOpenSession:
+    case v1::Request::kRenewSession:
+    case v1::Request::kCloseSession:
+    case v1::Request::kSubscribe:
+      return CallKind::kSession;
+    default:
+      return CallKind::kRead;
+  }
+}
+
+}  // namespace
+
+Call::Call(v1::Request& request, Duration default_timeout)
+    : kind(get_call_kind(request)),
+      is_renewal(request.has_renew_session()),
+      slot(find_slot(request)),
+      submit_time(Clock::now()),
+      deadline(submit_time + (request.timeout_ms() == 0 ? default_timeout : std::chrono::milliseconds(request.timeout_ms()))) {
+  if (request.has_action() || request.has_open_session()) {
+    std::string& request_id = *(request.has_action() ? request.mutable_action()->mutable_request_id()
+                                                     : request.mutable_open_session()->mutable_request_id());
+    has_caller_id = !request_id.empty();
+    if (!has_caller_id) request_id = make_request_id();
+  }
+  result.encoded_request = request.SerializeAsString();
+}
+
+void Call::set_response(std::shared_ptr<const v1::Response> response) {
+  const v1::Code code = response->error().code();
+  result.response = std::move(response);
+  if (code == v1::CODE_OK) {
+    result.outcome = Outcome::kCommitted;
+  } else {
+    result.outcome = is_rejection(*this) ? Outcome::kRejected : Outcome::kUnknown;
+  }
+}
+
+std::uint64_t find_stale_epoch(const v1::Request& request, const v1::Error& error) {
+  for (const v1::Lease& lease : request.action().leases()) {
+    if (error.code() == v1::CODE_STALE_LEASE && lease.account() == error.account()) return lease.epoch();
+  }
+  return 0;
+}
+
+std::shared_ptr<const v1::Response> make_failure(v1::Code code, const std::string& message) {
+  auto response = std::make_shared<v1::Response>();
+  response->mutable_error()->set_code(code);
+  response->mutable_error()->set_message(message);
+  return response;
+}
+
+Result make_refusal(SubmitStatus status, const v1::Request& request) {
+  const v1::Code code = status == SubmitStatus::kQueueFull        ? v1::CODE_OVERLOADED
+                        : status == SubmitStatus::kClosed         ? v1::CODE_UNAVAILABLE
+                        : status == SubmitStatus::kRenewalRefused ? v1::CODE_UNAUTHENTICATED
+                        : status == SubmitStatus::kTooLarge       ? v1::CODE_LIMIT_EXCEEDED
+                                                                  : v1::CODE_INVALID_ARGUMENT;
+  // Like any unknown outcome, it needs a request ID that a retry or a resolve can name.
+  v1::Request identified = request;
+  Call refused(identified, {});
+  refused.set_response(make_failure(code, to_string(status)));
+  return std::move(refused.result);
+}
+
+}  // namespace meridian::internal
