@@ -1,0 +1,138 @@
+using System;
+using Meridian.Protobuf;
+
+namespace Meridian.Internal
+{
+    /// <summary>The hundreds digit of a code.</summary>
+    internal enum CodeClass { Success, Refused, NoResult, Fenced, Rejected }
+
+    internal enum CallKind { Read, Action, Resolve, Session }
+
+    internal enum CallState { Queued, Sent, AwaitingRetry, Ended }
+
+    internal static class Codes
+    {
+        public static CodeClass GetClass(this V1.Code code) => (CodeClass)((int)code / 100);
+
+        /// <summary>Returns a response that the SDK makes itself.</summary>
+        public static V1.Response MakeFailure(V1.Code code, string message) => new() { Error = new() { Code = code, Message = message } };
+
+        /// <summary>Returns the lease of <paramref name="request"/> that <paramref name="error"/> refuses with code 300, or null.</summary>
+        public static V1.Lease? FindStaleLease(V1.Request request, V1.Error error) =>
+            error.Code == V1.Code.StaleLease ? request.Action?.Leases.Find(lease => lease.Account == error.Account) : null;
+    }
+
+    internal static class Slots
+    {
+        public const uint SlotCount = 1 << 14;
+
+        public static uint ComputeSlot(ulong account) => (uint)(unchecked(account * 0x9E3779B97F4A7C15) >> 50);
+    }
+
+    /// <summary>One request, from its submission until its handler has run. After the flush, only the event loop changes it.</summary>
+    internal sealed class Call
+    {
+        public const int GroupCount = 256;
+
+        /// <summary>Encodes <paramref name="request"/>, after it has given a request ID to an action or an OpenSession that has none.</summary>
+        public Call(V1.Request request, ClientOptions options)
+        {
+            if (!request.HasBody) throw new ArgumentException("the request has no body", nameof(request));
+            HasCallerId = (request.Action?.RequestId ?? request.OpenSession?.RequestId)?.Length > 0;
+            if (!HasCallerId && request.Action != null) request.Action.RequestId = Requests.MakeRequestId();
+            if (!HasCallerId && request.OpenSession != null) request.OpenSession.RequestId = Requests.MakeRequestId();
+            IsRenewal = request.RenewSession != null;
+            Kind = request.Action != null ? CallKind.Action
+                : request.ResolveRequest != null ? CallKind.Resolve
+                : IsRenewal || request.OpenSession != null || request.CloseSession != null || request.Subscribe != null ? CallKind.Session : CallKind.Read;
+            ulong account = request.Action?.Actor ?? (request.Read?.Accounts.Count > 0 ? request.Read.Accounts[0].Account : 0);
+            Group = (int)(Slots.ComputeSlot(account) * GroupCount / Slots.SlotCount);
+            Deadline = SubmitTime + (request.TimeoutMs == 0 ? options.RequestTimeout.TotalMilliseconds : request.TimeoutMs);
+            EncodedRequest = request.ToByteArray();
+        }
+
+        public byte[] EncodedRequest { get; }
+
+        public CallKind Kind { get; }
+
+        public bool IsRenewal { get; }
+
+        /// <summary>The request ID is from the caller, who may have sent it before.</summary>
+        public bool HasCallerId { get; }
+
+        /// <summary>Is the same for the calls of one shard, or of one part of a shard.</summary>
+        public int Group { get; }
+
+        public double SubmitTime { get; } = Clock.Now;
+
+        public double Deadline { get; }
+
+        /// <summary>Runs on the game's thread. A call has this or <see cref="IoHandler"/>, which runs on the event loop.</summary>
+        public Action<Result>? Handler { get; set; }
+
+        public Action<Result>? IoHandler { get; set; }
+
+        public SessionKeeper? Session { get; set; }
+
+        /// <summary>The limits of the options do not refuse the call.</summary>
+        public bool IsExempt { get; set; }
+
+        /// <summary>The call counts toward those limits. The SDK's own calls do not.</summary>
+        public bool IsCounted { get; set; }
+
+        public ulong Tag { get; set; }
+
+        public CallState State { get; set; }
+
+        public int AttemptCount { get; set; }
+
+        /// <summary>The attempts of a read that got code 203. Each doubles the timeout of the next.</summary>
+        public int TimeoutCount { get; set; }
+
+        /// <summary>The latest response with a 2xx code.</summary>
+        public V1.Response? LastRefusal { get; set; }
+
+        public V1.Code LastCode => LastRefusal?.Error?.Code ?? V1.Code.Ok;
+
+        /// <summary>The connection of the attempt that is sent.</summary>
+        public Connection? Connection { get; set; }
+
+        /// <summary>When the call leaves the backlog, once it has joined that.</summary>
+        public double BacklogEndTime { get; set; } = Clock.LongAgo;
+
+        /// <summary>Set while an attempt from the backlog is queued or sent.</summary>
+        public bool IsDeferred { get; set; }
+
+        /// <summary>Returns what <paramref name="response"/> proves.</summary>
+        public Result MakeResult(V1.Response response)
+        {
+            Outcome outcome = response.Error is not { Code: not V1.Code.Ok } error ? Outcome.Committed : IsRejection(error) ? Outcome.Rejected : Outcome.Unknown;
+            return new Result(outcome, response, AttemptCount, EncodedRequest);
+        }
+
+        // Only successes and 4xx codes are stored under the request ID. Any other code describes one attempt, so it is a rejection
+        // only if it also rules out every other copy of the request.
+        private bool IsRejection(V1.Error error)
+        {
+            CodeClass codeClass = error.Code.GetClass();
+            if (codeClass is CodeClass.NoResult or > CodeClass.Rejected) return false;
+            if (Kind == CallKind.Read || IsRenewal) return true;
+            if (Kind == CallKind.Resolve) return codeClass == CodeClass.Rejected && (error.Closure?.SessionsOnly != true || DecodeRequest().ResolveRequest!.WithSession);
+            if (codeClass == CodeClass.Rejected) return true;
+            // A copy may exist with another body, lease or credential.
+            if (HasCallerId) return false;
+            // Every copy has the same bytes.
+            if (error.Code is V1.Code.InvalidArgument or V1.Code.LimitExceeded) return true;
+            if (codeClass == CodeClass.Fenced)
+            {
+                // An OpenSession has committed. Every copy of an action names the same lease, which is never live again once it was granted.
+                V1.Request request = DecodeRequest();
+                return request.OpenSession == null && (Codes.FindStaleLease(request, error)?.Epoch ?? 0) <= error.CurrentEpoch;
+            }
+            // A refusal of the credential ends a connection, not an attempt, so every attempt that was sent may have passed.
+            return AttemptCount <= (error.Code == V1.Code.Unauthenticated ? 0 : 1);
+        }
+
+        private V1.Request DecodeRequest() => Message.Parse<V1.Request>(EncodedRequest);
+    }
+}

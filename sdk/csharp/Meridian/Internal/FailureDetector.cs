@@ -1,0 +1,83 @@
+using System;
+
+namespace Meridian.Internal
+{
+    /// <summary>
+    /// Decides when the node of the home link is at fault. Slow or overloaded shards are never evidence: every client would then
+    /// reconnect and resend at once, which turns a brief stall into a lasting overload.
+    /// </summary>
+    internal sealed class FailureDetector
+    {
+        // A node may report only unreachable shards for UnreachableFactor timeouts. The timeouts double with each recent suspicion.
+        private const int UnreachableFactor = 3, MaxSuspicionCount = 4, OutageSuspicionCount = 3;
+        private const double SuspicionResetDelay = 5000;
+
+        private readonly double _silenceTimeout;
+        // When the node last answered, last became suspect, and was last silent for _silenceTimeout.
+        private double _livenessTime, _suspicionTime = Clock.LongAgo, _slowTime = Clock.LongAgo;
+        // When the node first reported an unreachable shard after the last progress.
+        private double _unreachableTime = Clock.Never;
+        private bool _hasPinged, _isSilent, _isPartitioned;
+        private int _recentSuspicionCount;
+
+        public FailureDetector(double failoverTimeout) => _silenceTimeout = Clock.AddJitter(failoverTimeout);
+
+        public enum Decision { Wait, Ping, FailOver }
+
+        public bool IsSuspecting => _isSilent || _isPartitioned;
+
+        public bool HasRepeatedSuspicions => _recentSuspicionCount > 1;
+
+        /// <summary>The silence after which to ping.</summary>
+        public double PingDelay => Timeout / 3;
+
+        private double Timeout => _silenceTimeout * (1 << _recentSuspicionCount);
+
+        /// <summary>Takes the code of a response. A node can produce 1xx and 2xx codes without any shard.</summary>
+        public void RecordCode(double now, V1.Code code)
+        {
+            if (code.GetClass() is not (CodeClass.Refused or CodeClass.NoResult)) RecordProgress(now);
+            else if (code is V1.Code.Unavailable or V1.Code.NoQuorum) _unreachableTime = Math.Min(_unreachableTime, now);
+        }
+
+        /// <summary>Notes that a shard answered, or that there was nothing to wait for until now.</summary>
+        public void RecordProgress(double now)
+        {
+            (_unreachableTime, _isPartitioned) = (Clock.Never, false);
+            RecordLiveness(now);
+        }
+
+        /// <summary>Notes the answer to a ping, or the progress of a large transfer.</summary>
+        public void RecordLiveness(double now)
+        {
+            (_livenessTime, _hasPinged, _isSilent) = (now, false, false);
+            if (now - Math.Max(_suspicionTime, _slowTime) > UnreachableFactor * Timeout + SuspicionResetDelay) _recentSuspicionCount = 0;
+        }
+
+        /// <summary>Notes that no node accepted a connection. All of them will be slow when they return.</summary>
+        public void RecordOutage(double now) => (_suspicionTime, _recentSuspicionCount) = (now, OutageSuspicionCount);
+
+        /// <summary><paramref name="timerDelay"/> is how late this check runs.</summary>
+        public (Decision Decision, double NextTime) CheckNode(double now, double timerDelay, bool hasOtherNodes)
+        {
+            // This process was paused or starved, as by a garbage collection, so responses may be waiting unread.
+            if (timerDelay > PingDelay / 2) _livenessTime += timerDelay;
+            double silence = now - _livenessTime;
+            if (silence >= _silenceTimeout) _slowTime = now;
+            if (hasOtherNodes && Math.Max(_unreachableTime, _suspicionTime) <= now - UnreachableFactor * Timeout) return StartSuspicion(now, isSilent: false);
+            if (silence < PingDelay) return (Decision.Wait, _livenessTime + PingDelay);
+            if (!_hasPinged) (_livenessTime, _hasPinged) = (now - PingDelay, true);
+            double failoverTime = Math.Max(_livenessTime, _suspicionTime) + Timeout;
+            // The ping is repeated, because a node that was cut off dropped the earlier one.
+            return now >= failoverTime ? StartSuspicion(now, isSilent: true) : (Decision.Ping, Math.Min(now + PingDelay, failoverTime));
+        }
+
+        private (Decision, double) StartSuspicion(double now, bool isSilent)
+        {
+            double nextTime = now + PingDelay;
+            (_isSilent, _isPartitioned, _suspicionTime) = (isSilent, !isSilent, now);
+            _recentSuspicionCount = Math.Min(_recentSuspicionCount + 1, MaxSuspicionCount);
+            return (Decision.FailOver, nextTime);
+        }
+    }
+}

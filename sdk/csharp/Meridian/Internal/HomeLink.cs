@@ -1,0 +1,129 @@
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Meridian.Internal
+{
+    internal interface IHomeLinkListener : IConnectionListener
+    {
+        /// <summary>The connection was replaced or lost. After a move, <paramref name="former"/> is the old one, which still owes responses.</summary>
+        void HandleLinkChange(Connection? former);
+
+        /// <summary>A round of dials failed while there was no connection. Another follows.</summary>
+        void HandleDialError(ConnectionException error);
+    }
+
+    /// <summary>
+    /// The client's connection, and the choice of its node. When it suspects its node, it dials the others while it keeps the old
+    /// connection, and abandons the dial if the suspicion ends first. Only a switch resends the pending calls.
+    /// </summary>
+    internal sealed class HomeLink
+    {
+        private const double MinReconnectDelay = 20, MaxReconnectDelay = 1000;
+
+        private readonly IHomeLinkListener _listener;
+        private readonly DialSettings _settings;
+        private readonly AddressBook _book;
+        // _dialer replaces a connection that has failed or is suspect, and _prober one on which renewals fail.
+        private readonly Dialer _dialer, _prober;
+        private readonly Relocator _relocator;
+        private double _connectionTime;
+        private int _failedRoundCount;
+
+        public HomeLink(DialSettings settings, AddressBook book, IHomeLinkListener listener)
+        {
+            (_settings, _book, _listener, Detector) = (settings, book, listener, new FailureDetector(settings.ProbeTimeout));
+            _dialer = new Dialer(settings, FinishDialing);
+            _prober = new Dialer(settings, (dialed, _) =>
+            {
+                if (dialed != null) ReplaceConnection(dialed);
+            });
+            _relocator = new Relocator(settings, book, dialed => SetConnection(dialed, Connection));
+            StartDialing(book.ListAll());
+        }
+
+        /// <summary>Is null while no node is connected.</summary>
+        public Connection? Connection { get; private set; }
+
+        public FailureDetector Detector { get; }
+
+        /// <summary>Call it after the detector has got a sign of life.</summary>
+        public void CancelNeedlessDial()
+        {
+            if (Connection != null && !Detector.IsSuspecting && _dialer.IsRunning) _dialer.Cancel();
+        }
+
+        /// <summary>Call it after the node has sent advice or IsStopping.</summary>
+        public void PlanMove() => _relocator.PlanMove(Connection);
+
+        /// <summary>Pings a quiet node and starts a failover from a suspect one. Returns when to run it again.</summary>
+        public double CheckNode(double now, double timerDelay)
+        {
+            if (Connection == null || _dialer.IsRunning) return now + Detector.PingDelay;
+            (FailureDetector.Decision decision, double nextTime) = Detector.CheckNode(now, timerDelay, _book.HasSeveral);
+            if (decision == FailureDetector.Decision.Ping) Connection.SendPing();
+            // With one node, the fault may be in the TCP connection alone.
+            if (decision == FailureDetector.Decision.FailOver) StartDialing(_book.ListAfter(Connection.Address).DefaultIfEmpty(Connection.Address));
+            return nextTime;
+        }
+
+        /// <summary>Moves the client to the next node that answers, unless its connection is younger than <paramref name="minAge"/>.</summary>
+        public void TryNextNode(double minAge)
+        {
+            if (Connection != null && !_dialer.IsRunning && !_prober.IsRunning && Clock.Now - _connectionTime >= minAge)
+                _prober.Start(_book.ListAfter(Connection.Address), Dialer.OutageStagger, isProbe: true);
+        }
+
+        /// <summary>Replaces a connection that has failed, preferring the other nodes.</summary>
+        public void Reconnect()
+        {
+            if (!_dialer.IsRunning) StartDialing(_book.ListAfter(Connection!.Address).Append(Connection.Address));
+            ReplaceConnection(null);
+        }
+
+        public void Close()
+        {
+            Connection?.Dispose();
+            Connection = null;
+            _dialer.Cancel();
+            _prober.Cancel();
+            PlanMove();
+        }
+
+        private void StartDialing(IEnumerable<string> addresses)
+        {
+            _failedRoundCount = 0;
+            _dialer.Start(addresses, Detector.HasRepeatedSuspicions ? Dialer.OutageStagger : Dialer.MinStagger);
+        }
+
+        private void FinishDialing(Connection? dialed, ConnectionException? error)
+        {
+            if (dialed != null) ReplaceConnection(dialed);
+            if (Connection != null) return;
+            Detector.RecordOutage(Clock.Now);
+            _dialer.Start(_book.ListAll(), Dialer.OutageStagger, Clock.AddJitter(Clock.ComputeBackoff(MinReconnectDelay, MaxReconnectDelay, ++_failedRoundCount)));
+            _listener.HandleDialError(error!);
+        }
+
+        private void ReplaceConnection(Connection? next)
+        {
+            if (Connection != null) _relocator.RecordFailure(Connection);
+            Connection?.Dispose();
+            SetConnection(next, null);
+        }
+
+        private void SetConnection(Connection? next, Connection? former)
+        {
+            (Connection, _connectionTime) = (next, Clock.Now);
+            if (next != null)
+            {
+                if (!next.IsFollowed) next.SendFrame(_settings.FollowFrame);
+                (next.Listener, next.IsFollowed) = (_listener, true);
+                _prober.Cancel();
+            }
+            PlanMove();
+            Detector.RecordProgress(_connectionTime);
+            CancelNeedlessDial();
+            _listener.HandleLinkChange(former);
+        }
+    }
+}
