@@ -197,6 +197,35 @@ func TestBacklogOfAnOutageIsDeferredAWindowAtATime(t *testing.T) {
 	})
 }
 
+func TestBacklogOfAShardThatAnswersIsSentOldestFirst(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const callCount, window = 200, 16 + 200/16
+		c := startScriptedCluster(t, 1)
+		requests := newGrants(player, callCount)
+		for index, request := range requests {
+			request.GetAction().GetTransaction().Reason = uint32(index)
+		}
+		calls := c.connectDriver(tested, clientOptions{}).submitTick(requests...)
+		for _, received := range slices.Backward(c.receiveAttempts(callCount)) {
+			received.sendError(codeNoQuorum)
+		}
+		// The first window leaves while the shard still fails.
+		firstWindow := append(c.receiveAttempts(1), c.collectAttempts(500*time.Millisecond)...)
+		for _, retry := range firstWindow {
+			retry.sendSuccess()
+		}
+		var indexes []uint32
+		for range callCount - len(firstWindow) {
+			retry := c.receiveAttempt()
+			retry.sendSuccess()
+			indexes = append(indexes, retry.GetAction().GetTransaction().Reason)
+		}
+		if expectCommits(calls); !slices.IsSorted(indexes[window:]) {
+			t.Errorf("retries in the order %v, expected that of their submission", indexes)
+		}
+	})
+}
+
 func TestRetriesForAnUnavailableShardDoNotStarveTheOthers(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		const stalledCount, recoveredCount = 2000, 300

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func (c *scriptedCluster) connectToSeed(tested sdk, options clientOptions) *driv
 		node.setAdvice(advice)
 	}
 	c.credentials.Addresses = c.credentials.Addresses[:1]
-	options.CredentialsPath, options.FailoverTimeoutMs = saveCredentials(c.t, c.credentials), longTimeoutMs
+	options.CredentialsPath, options.FailoverTimeoutMs = saveCredentials(c.t, c.credentials), cmp.Or(options.FailoverTimeoutMs, longTimeoutMs)
 	d := connectDriver(c.t, tested, options)
 	c.commitOn(d, c.nodes[0])
 	return d
@@ -80,16 +81,25 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 }
 
 func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
-	runInParallel(t, func(t *testing.T, tested sdk) {
-		c := startScriptedCluster(t, 2)
-		d := c.connectToSeed(tested, clientOptions{})
-		call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
-		sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
-		d.waitUntilOn(c.nodes[1])
-		c.nodes[0].stopServing()
-		c.receiveRetry(pending, c.nodes[1]).sendSuccess()
-		call.expectCommit()
-	})
+	t.Parallel()
+	for name, injectFault := range map[string]func(*scriptedNode){
+		"closed": (*scriptedNode).stopServing,
+		"silent": func(node *scriptedNode) { node.isSilent.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				c := startScriptedCluster(t, 2)
+				// The connection's longest life, of ten timeouts, exceeds that of the test.
+				d := c.connectToSeed(tested, clientOptions{FailoverTimeoutMs: 4000})
+				call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
+				sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+				d.waitUntilOn(c.nodes[1])
+				injectFault(c.nodes[0])
+				c.receiveRetry(pending, c.nodes[1]).sendSuccess()
+				call.expectCommit()
+			})
+		})
+	}
 }
 
 func TestClientStaysUnlessTheAdvisedNodeNamesItself(t *testing.T) {
