@@ -50,6 +50,7 @@ func newSandboxCommand() *cobra.Command {
 	port := flags.Uint16("port", 0, "client port (default any free port)")
 	stopsWithInput := flags.Bool("stop-with-stdin", false, "also stop when standard input ends, so that a test that crashes leaves no process")
 	flags.Uint32Var(&options.ShardCount, "shards", defaultSandboxShardCount, "number of shards")
+	flags.BoolVar(&options.AllowsTLS12, "allow-tls12", false, allowTLS12Usage)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Logger, err = startLogger(command, "warn", "text"); err != nil {
 			return err
