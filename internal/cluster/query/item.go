@@ -14,7 +14,7 @@ import (
 // shard has a later record. Every step moves forward in the item's history.
 func (s *Service) getItem(ctx context.Context, request *meridianv1.GetItem, response *meridianv1.Response) error {
 	itemID := request.GetItemId()
-	reply, records, err := s.listItemAtOrigin(ctx, itemID, response)
+	reply, records, err := s.findFirstCandidate(ctx, itemID, response)
 	for err == nil && len(records) > 0 {
 		owner, isDeleted := findOwner(records[0], itemID)
 		if isDeleted {
@@ -38,6 +38,25 @@ func (s *Service) getItem(ctx context.Context, request *meridianv1.GetItem, resp
 	return err
 }
 
+// findFirstCandidate is listItemAtOrigin, but accepts an outdated record that names an owner.
+func (s *Service) findFirstCandidate(ctx context.Context, itemID uint64, response *meridianv1.Response) (*shardReply, []*meridianv1.TransactionRecord, error) {
+	if itemID == 0 {
+		return nil, nil, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "item_id is 0")
+	}
+	origin := makeSlotTarget(command.ItemSlot(itemID))
+	origin.consistency = consistencyHint
+	reply, records, err := s.queryRecords(ctx, origin, makeItemRequest(itemID, 1))
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(records) > 0 {
+		if _, isDeleted := findOwner(records[0], itemID); !isDeleted {
+			return reply, records, nil
+		}
+	}
+	return s.listItemAtOrigin(ctx, itemID, response)
+}
+
 func makeItemRequest(itemID uint64, limit int) shardRequest {
 	return shardRequest{operation: operationListItem, key: itemID, before: history.MaxPosition, limit: limit}
 }
@@ -45,9 +64,6 @@ func makeItemRequest(itemID uint64, limit int) shardRequest {
 // listItemAtOrigin returns the newest record of itemID on the shard that created it.
 // With CODE_NOT_FOUND it sets the timestamp of response.
 func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response *meridianv1.Response) (*shardReply, []*meridianv1.TransactionRecord, error) {
-	if itemID == 0 {
-		return nil, nil, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "item_id is 0")
-	}
 	origin := makeSlotTarget(command.ItemSlot(itemID))
 	reply, records, err := s.queryRecords(ctx, origin, makeItemRequest(itemID, 1))
 	if err != nil || len(records) > 0 {

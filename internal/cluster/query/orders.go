@@ -7,47 +7,72 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// listOrders reads a page of the account's order index, and then each book that it names.
+// listOrders reads a page of the account's order index, and each book that it names. It takes the books from a hint,
+// so that their shards confirm their leadership at the same time as the account's. If the hint was outdated, it reads them again.
 func (s *Service) listOrders(ctx context.Context, request *meridianv1.ListOrders, response *meridianv1.Response) error {
-	account := request.GetAccount()
-	if account == 0 {
+	if request.GetAccount() == 0 {
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "list_orders.account is 0")
 	}
-	view, timestamp, err := s.readAccount(ctx, &meridianv1.AccountQuery{Account: account, Orders: true, AfterOrder: request.After})
+	indexRead := &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{{Account: request.Account, Orders: true, AfterOrder: request.After}}}
+	hints, err := s.submitReads(ctx, consistencyHint, indexRead)
 	if err != nil {
 		return err
 	}
-	var reads []*meridianv1.Read
-	isPaged := view.HasMoreOrders || request.After != nil
-	// The index is in commodity order.
-	for index, order := range view.Orders {
-		if index == 0 || order.Commodity != view.Orders[index-1].Commodity {
-			reads = append(reads, &meridianv1.Read{Book: &meridianv1.BookQuery{Commodity: order.Commodity, Account: account}})
-		}
-		// Without IDs, a book would return the orders of other pages too. Order ID 0 marks a payable.
-		if query := reads[len(reads)-1].Book; isPaged && order.OrderId != 0 {
-			query.OrderIds = append(query.OrderIds, order.OrderId)
+	expectedReads, _ := planBookReads(request, hints[0].Read.Accounts[0])
+	if len(expectedReads) >= maxConcurrentShardCount {
+		expectedReads = nil
+	}
+	responses, err := s.submitReads(ctx, consistencyLinearizable, append([]*meridianv1.Read{indexRead}, expectedReads...)...)
+	if err != nil {
+		return err
+	}
+	view, books := responses[0].Read.Accounts[0], responses[1:]
+	reads, isPaged := planBookReads(request, view)
+	if !slices.EqualFunc(reads, expectedReads, (*meridianv1.Read).EqualVT) {
+		if books, err = s.readBooks(ctx, reads); err != nil {
+			return err
 		}
 	}
 	orders := new(meridianv1.OrderList)
 	if view.HasMoreOrders {
 		orders.Next = view.Orders[len(view.Orders)-1]
 	}
-	for chunk := range slices.Chunk(reads, maxConcurrentShardCount) {
-		books, err := s.submitReads(ctx, chunk...)
-		if err != nil {
-			return err
+	for index, read := range books {
+		book := read.Read.Book
+		if book.HasMoreOrders = false; isPaged && len(reads[index].Book.OrderIds) == 0 {
+			book.Orders = nil
 		}
-		for index, read := range books {
-			book := read.Read.Book
-			if book.HasMoreOrders = false; isPaged && len(chunk[index].Book.OrderIds) == 0 {
-				book.Orders = nil
-			}
-			if len(book.Orders) > 0 || book.PayableMoney != 0 || book.PayableQuantity != 0 {
-				orders.Books = append(orders.Books, &meridianv1.BookOrders{Book: book, Timestamp: read.Timestamp})
-			}
+		if len(book.Orders) > 0 || book.PayableMoney != 0 || book.PayableQuantity != 0 {
+			orders.Books = append(orders.Books, &meridianv1.BookOrders{Book: book, Timestamp: read.Timestamp})
 		}
 	}
-	response.Timestamp, response.Orders = timestamp, orders
+	response.Timestamp, response.Orders = responses[0].Timestamp, orders
 	return nil
+}
+
+// planBookReads returns a read of each book that the order index in view names, and whether that is one of several pages.
+func planBookReads(request *meridianv1.ListOrders, view *meridianv1.AccountView) (reads []*meridianv1.Read, isPaged bool) {
+	isPaged = view.HasMoreOrders || request.After != nil
+	// The index is in commodity order.
+	for index, order := range view.Orders {
+		if index == 0 || order.Commodity != view.Orders[index-1].Commodity {
+			reads = append(reads, &meridianv1.Read{Book: &meridianv1.BookQuery{Commodity: order.Commodity, Account: request.Account}})
+		}
+		// Without IDs, a book would return the orders of other pages too. Order ID 0 marks a payable.
+		if query := reads[len(reads)-1].Book; isPaged && order.OrderId != 0 {
+			query.OrderIds = append(query.OrderIds, order.OrderId)
+		}
+	}
+	return reads, isPaged
+}
+
+func (s *Service) readBooks(ctx context.Context, reads []*meridianv1.Read) (books []*meridianv1.Response, err error) {
+	for chunk := range slices.Chunk(reads, maxConcurrentShardCount) {
+		responses, err := s.submitReads(ctx, consistencyLinearizable, chunk...)
+		if err != nil {
+			return nil, err
+		}
+		books = append(books, responses...)
+	}
+	return books, nil
 }

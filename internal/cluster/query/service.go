@@ -195,11 +195,21 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 	return sink.payloads, nil
 }
 
+// consistency says whether a shard confirms its leadership before it answers.
+type consistency bool
+
+const (
+	consistencyLinearizable consistency = false
+	// consistencyHint saves a round trip. The answer may be outdated, so it only says where to look.
+	consistencyHint consistency = true
+)
+
 // target says which shard runs a shardRequest, and when.
 type target struct {
-	slot    command.Slot
-	class   routing.Class
-	barrier command.Barrier
+	slot        command.Slot
+	class       routing.Class
+	barrier     command.Barrier
+	consistency consistency
 	// account is that of command.BarrierAccount.
 	account uint64
 	// timestamp is that of command.BarrierAdvance and command.BarrierClosed.
@@ -220,7 +230,7 @@ func makeAccountTarget(account uint64) target {
 func (s *Service) queryShard(ctx context.Context, to target, request shardRequest) (*shardReply, error) {
 	query := command.Command{
 		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: cmp.Or(to.revokedID, uint64(to.timestamp)),
-		CredentialID: routing.GetCredentialID(ctx), Payload: request.encode(),
+		CredentialID: routing.GetCredentialID(ctx), Payload: request.encode(), Flag: to.consistency == consistencyHint,
 	}
 	payloads, err := s.submitCalls(ctx, routing.Call{Slot: to.slot, Class: to.class, Payload: query.Append(make([]byte, 0, 128))})
 	if err != nil {
@@ -250,7 +260,7 @@ type readCompiler struct {
 var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
 // submitReads runs reads concurrently and returns their responses, or the first error. An order index includes the account's fee books.
-func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
+func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
 	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
 	for index, read := range reads {
@@ -260,7 +270,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 			return nil, requestError{refusal}
 		}
 		compiled.IncludeFeeBooks()
-		compiled.CredentialID = routing.GetCredentialID(ctx)
+		compiled.CredentialID, compiled.Flag = routing.GetCredentialID(ctx), level == consistencyHint
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}
@@ -284,7 +294,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 
 // readAccount runs a linearizable read of one account, and returns its view and timestamp.
 func (s *Service) readAccount(ctx context.Context, query *meridianv1.AccountQuery) (*meridianv1.AccountView, int64, error) {
-	responses, err := s.submitReads(ctx, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
+	responses, err := s.submitReads(ctx, consistencyLinearizable, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
 	if err != nil {
 		return nil, 0, err
 	}

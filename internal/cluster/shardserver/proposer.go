@@ -102,7 +102,9 @@ type proposer struct {
 	// reads wait for the next entry or confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
 	isConfirming      bool
-	usage             callUsage
+	// hints wait only for the apply queue.
+	hints []routing.Call
+	usage callUsage
 	// moves has a mutex of its own.
 	moves        *movequeue.Queue
 	bulkThrottle bulkThrottle
@@ -158,6 +160,10 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 		return false
 	}
 	p.usage.addOutstandingCalls(&call, 1)
+	if header.IsHint {
+		p.queueHint(call)
+		return true
+	}
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		p.reads = append(p.reads, call)
 		return true
@@ -366,14 +372,14 @@ func (p *proposer) takeConfirmedReads(spare []routing.Call) []routing.Call {
 func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads)
+	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads, p.hints)
 	if p.isConfirming {
 		unlogged = append(unlogged, p.confirming...)
 	}
 	proposed = p.proposed
 	p.leadership, p.entries, p.isConfirming, p.hasProposed = leadership, nil, false, false
 	p.control, p.packets, p.proposed, p.reads, p.confirming, p.packetBytes = nil, nil, nil, nil, nil, 0
-	p.proposedReads, p.spareBuffers = nil, nil
+	p.proposedReads, p.spareBuffers, p.hints = nil, nil, nil
 	if leadership != 0 {
 		p.packets, p.packetBytes = p.early.takePackets(p.server.options.Runtime.MonotonicTime())
 	}

@@ -61,6 +61,8 @@ type Header struct {
 	SessionLocation uint64
 	LegCount        int
 	UsesBook        bool
+	// IsHint is set for an unlogged command with Flag, whose answer may be outdated. An earlier release ignores that flag.
+	IsHint bool
 }
 
 // PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
@@ -96,6 +98,7 @@ func readHeader(reader *codec.Reader) Header {
 		reader.Uint()
 	}
 	header.LegCount = reader.Count()
+	header.IsHint = mask&hasFlag != 0 && header.IsUnlogged()
 	return header
 }
 

@@ -40,9 +40,9 @@ func (w *waitStats) isOldest(arrivalTime time.Duration) bool {
 	return w.hasOldest && arrivalTime <= w.oldestTime+ageTolerance
 }
 
-// isOld reports whether a request that arrived at arrivalTime has waited at least half as long as the oldest.
+// isOld reports whether a request that arrived at arrivalTime has waited at least three quarters as long as the oldest.
 func (w *waitStats) isOld(arrivalTime time.Duration) bool {
-	return w.hasOldest && arrivalTime <= (w.oldestTime+w.scanTime)/2
+	return w.hasOldest && arrivalTime <= w.oldestTime+(w.scanTime-w.oldestTime)/4
 }
 
 // wouldExpire reports whether an ordinary request that is about to join the lane laneNumber should be refused instead.
