@@ -32,7 +32,8 @@ type GrowthMeter struct {
 func (m *GrowthMeter) EstimateDaysLeft(now time.Duration, sizes map[uint32]uint64, availableBytes uint64) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.sizes == nil {
+	// A node that starts has no replica yet.
+	if len(m.sizes) == 0 {
 		m.sampleTime, m.sizes = now, sizes
 	} else if now-m.sampleTime >= growthSampleInterval {
 		m.addSample(now, sizes)

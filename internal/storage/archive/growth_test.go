@@ -32,3 +32,14 @@ func TestDaysLeftFollowTheLastDayAndIgnoreBurstsAndNewReplicas(t *testing.T) {
 	newReplicaBytes = 1 << 40
 	expectDaysLeft(24*60, 2*bytesPerMinute, 15)
 }
+
+func TestDaysLeftAreKnownTwoMinutesAfterTheFirstReplicaOpens(t *testing.T) {
+	var meter GrowthMeter
+	daysLeft := meter.EstimateDaysLeft(0, map[uint32]uint64{}, 1)
+	for second := range uint64(121) {
+		daysLeft = meter.EstimateDaysLeft(time.Duration(second+1)*time.Second, map[uint32]uint64{1: second}, 24*60*60)
+	}
+	if daysLeft != 1 {
+		t.Errorf("%v days are left, expected 1", daysLeft)
+	}
+}
