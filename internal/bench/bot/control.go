@@ -17,8 +17,8 @@ type Spec struct {
 	Protocol                                client.Protocol
 	// Subscribes makes every instance subscribe to its notifications.
 	Subscribes bool
-	// Locations holds the indexes in World.Locations of the instances that the process runs.
-	Locations      []int
+	// Layout has the locations of the instances that the process runs.
+	Layout         workload.Layout
 	ServiceClients []ServiceClient
 	// RecordPath and SamplePath are the files that the process creates. RecordPath may be empty.
 	RecordPath, SamplePath string

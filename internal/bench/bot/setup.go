@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +27,7 @@ const (
 // newProcess builds the hosts of spec and queues their arrivals.
 func newProcess(spec Spec) *process {
 	p := &process{
-		spec: spec, world: workload.NewWorld(spec.Workload), clockOrigin: time.Now(),
+		spec: spec, world: workload.NewPartialWorld(spec.Workload, spec.Layout), clockOrigin: time.Now(),
 		isPoisson: spec.Workload.Arrivals == workload.PoissonArrivals,
 		random:    rand.New(rand.NewPCG(spec.Seed, 0)), builder: newRequestBuilder(),
 		actionResponse: &meridianv1.Response{Action: &meridianv1.ActionResult{Order: &meridianv1.OrderResult{}}},
@@ -38,7 +40,7 @@ func newProcess(spec Spec) *process {
 		p.allStreams = append(p.allStreams, newStream(p.world, p.world.Streams[name]))
 	}
 	var weights []float64
-	for _, index := range spec.Locations {
+	for _, index := range slices.Sorted(maps.Keys(spec.Layout.Locations)) {
 		instance := p.newInstance(index)
 		p.hosts = append(p.hosts, instance)
 		if instance.seatCount > 0 {

@@ -157,6 +157,27 @@ func TestPlanGivesWorkerZeroInstancesThatSurviveItsFaults(t *testing.T) {
 	}
 }
 
+func TestPlanDividesManyRestartingInstancesAmongProcesses(t *testing.T) {
+	w := loadWorkload(t, "many-instances-restart")
+	w.Scale(0.12)
+	w.ScaleStoredAccounts(0)
+	world := workload.NewWorld(w)
+	var instanceCounts []int
+	for _, process := range planProcesses(world, 0, 1, 4) {
+		for index, location := range workload.NewPartialWorld(w, world.ExtractLayout(process.locations)).Locations {
+			if expected := slices.Contains(process.locations, index); (len(location.SeatWeights) == 40) != expected {
+				t.Fatalf("location %d has %d players in a process, expected 40: %v", index, len(location.SeatWeights), expected)
+			}
+		}
+		if process.faultIndex == 0 {
+			instanceCounts = append(instanceCounts, len(process.locations))
+		}
+	}
+	if len(instanceCounts) != 3 || slices.Max(instanceCounts) > maxInstancesPerVictim || instanceCounts[0]+instanceCounts[1]+instanceCounts[2] != 1200 {
+		t.Errorf("the victims have %v instances, expected 1,200 in three processes", instanceCounts)
+	}
+}
+
 func TestParseCPUList(t *testing.T) {
 	if cpus, err := ParseCPUList("0-2,7"); err != nil || !slices.Equal(cpus, []int{0, 1, 2, 7}) {
 		t.Errorf("CPUs %v and error %v, expected [0 1 2 7]", cpus, err)

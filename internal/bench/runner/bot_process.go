@@ -54,7 +54,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 	spec := bot.Spec{
 		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol, Subscribes: r.WithNotifications,
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,
-		Locations: load.locations, ServiceClients: load.serviceClients,
+		Layout: r.world.ExtractLayout(load.locations), ServiceClients: load.serviceClients,
 		RecordPath: process.recordPath, SamplePath: process.samplePath, Replacement: replacement,
 		TracePath: process.tracePath, TraceDivisor: r.stages.divisor,
 	}

@@ -115,7 +115,7 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 			}
 			reports[index].DegradationReport = meter.buildReport()
 		}
-		if fault.victim != nil {
+		if len(fault.victims) > 0 {
 			if err := r.analyzeInstanceFault(fault, &reports[index]); err != nil {
 				return nil, err
 			}

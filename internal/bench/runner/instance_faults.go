@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,31 +24,39 @@ const (
 	maxConcurrentReadCount = 1024
 )
 
-// playerDirectory stands in for the game's directory of online players. It follows one process's samples.
+// playerDirectory stands in for the game's directory of online players. It follows the samples of processes.
 type playerDirectory struct {
-	process   *botProcess
-	offset    int64
+	processes []*botProcess
+	// offsets is parallel to processes.
+	offsets   []int64
 	locations map[uint64]int
 }
 
 func (d *playerDirectory) update() (err error) {
-	d.offset, err = d.process.readSamples(d.offset, func(sample *bot.Sample) {
-		if sample.Outcome != bot.Succeeded || !workload.IsPlayer(sample.Actor) {
-			return
+	for index, process := range d.processes {
+		if d.offsets[index], err = process.readSamples(d.offsets[index], d.addSample); err != nil {
+			return err
 		}
-		switch sample.Kind {
-		case workload.SetupCheckout, workload.Login, workload.Jump:
-			d.locations[sample.Actor] = sample.Location
-		case workload.Logout:
-			delete(d.locations, sample.Actor)
-		}
-	})
-	return err
+	}
+	return nil
 }
 
-// injectInstanceFault runs one fault of a bot process from its beginning to its end.
+func (d *playerDirectory) addSample(sample *bot.Sample) {
+	if sample.Outcome != bot.Succeeded || !workload.IsPlayer(sample.Actor) {
+		return
+	}
+	switch sample.Kind {
+	case workload.SetupCheckout, workload.Login, workload.Jump:
+		d.locations[sample.Actor] = sample.Location
+	case workload.Logout:
+		delete(d.locations, sample.Actor)
+	}
+}
+
+// injectInstanceFault runs one fault of bot processes from its beginning to its end.
 func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) error {
-	directory := &playerDirectory{process: fault.victim, locations: map[uint64]int{}}
+	directory := &playerDirectory{processes: fault.victims, offsets: make([]int64, len(fault.victims)), locations: map[uint64]int{}}
+	victim, instanceCount := fault.victims[0], 0
 	err := errors.Join(r.sleepUntil(ctx, fault.At-preparationTime), directory.update(), r.sleepUntil(ctx, fault.At))
 	if err != nil {
 		return err
@@ -55,12 +64,17 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 	fault.beginTime = time.Now()
 	switch fault.Type {
 	case workload.KillInstances:
-		fault.victim.kill()
+		var kills sync.WaitGroup
+		for _, killed := range fault.victims {
+			instanceCount += len(killed.locations)
+			kills.Go(killed.kill)
+		}
+		kills.Wait()
 	case workload.FreezeInstance:
-		fault.victim.fencedTime.Store(fault.beginTime.UnixNano())
-		err = fault.victim.handle.Signal(syscall.SIGSTOP)
+		victim.fencedTime.Store(fault.beginTime.UnixNano())
+		err = victim.handle.Signal(syscall.SIGSTOP)
 	default:
-		fault.victim.fencedTime.Store(fault.beginTime.UnixNano())
+		victim.fencedTime.Store(fault.beginTime.UnixNano())
 	}
 	if err = errors.Join(err, directory.update()); err != nil {
 		return err
@@ -68,7 +82,7 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 	fault.injectedTime, fault.players = time.Now(), slices.Sorted(maps.Keys(directory.locations))
 	switch fault.Type {
 	case workload.KillInstances:
-		r.logf("Killed (SIGKILL) %d instances with %d players, and restarted them", len(fault.victim.locations), len(fault.players))
+		r.logf("Killed (SIGKILL) %d instances with %d players, and restarted them", instanceCount, len(fault.players))
 		return r.reconnectPlayers(fault, directory, fault.ElsewhereFraction)
 	case workload.FreezeInstance:
 		err = r.replaceFrozenInstance(ctx, fault, directory)
@@ -79,7 +93,7 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 	if err != nil {
 		return err
 	}
-	return r.logFirstStaleAction(ctx, fault.victim)
+	return r.logFirstStaleAction(ctx, victim)
 }
 
 // logFirstStaleAction waits, until the end of the run, for the ledger to fence an action of victim.
@@ -113,11 +127,11 @@ func (r *run) replaceFrozenInstance(ctx context.Context, fault *injectedFault, d
 	if err := r.reconnectPlayers(fault, directory, 0); err != nil {
 		return err
 	}
-	if err := errors.Join(waitForEvent(ctx, fault.replacement.online), r.sleepUntil(ctx, fault.At+fault.Duration)); err != nil {
+	if err := errors.Join(waitForEvent(ctx, fault.replacements[0].online), r.sleepUntil(ctx, fault.At+fault.Duration)); err != nil {
 		return err
 	}
 	r.logf("Resumed the frozen instance")
-	return fault.victim.handle.Signal(syscall.SIGCONT)
+	return fault.victims[0].handle.Signal(syscall.SIGCONT)
 }
 
 // countItems reads accounts concurrently, because the replacement of their instance waits for it.
@@ -136,21 +150,21 @@ func (r *run) countItems(ctx context.Context, accounts []uint64) (int64, error) 
 	return itemCount.Load(), err
 }
 
-// reconnectPlayers sends elsewhereFraction of the victim's players to other processes. Unless the
-// victim keeps its session, it starts a replacement for the rest.
-func (r *run) reconnectPlayers(fault *injectedFault, directory *playerDirectory, elsewhereFraction float64) (err error) {
+// reconnectPlayers sends elsewhereFraction of the victims' players to other processes. Unless the
+// victims keep their sessions, it starts replacements for the rest.
+func (r *run) reconnectPlayers(fault *injectedFault, directory *playerDirectory, elsewhereFraction float64) error {
 	survivors := slices.DeleteFunc(slices.Clone(r.listBots()), func(process *botProcess) bool {
 		return process.faultIndex >= 0 || len(process.locations) == 0
 	})
 	if len(survivors) == 0 {
 		return errors.New("no bot process of this worker has an instance that survives the fault")
 	}
-	replacement := &bot.Replacement{StartTime: r.startTime, Players: map[int][]uint64{}}
+	players := map[int][]uint64{}
 	instructions := make([]bot.Instruction, len(survivors))
 	random := rand.New(rand.NewPCG(r.Seed, uint64(fault.At)))
 	for _, account := range fault.players {
 		if location := directory.locations[account]; random.Float64() >= elsewhereFraction {
-			replacement.Players[location] = append(replacement.Players[location], account)
+			players[location] = append(players[location], account)
 		} else {
 			instruction := &instructions[random.IntN(len(instructions))]
 			instruction.Reclaim = append(instruction.Reclaim, account)
@@ -158,7 +172,7 @@ func (r *run) reconnectPlayers(fault *injectedFault, directory *playerDirectory,
 	}
 	fault.restartTime = time.Now()
 	if fault.Type != workload.TakeOverPlayers {
-		if fault.replacement, err = r.startBot(fault.victim.assignment, replacement); err != nil {
+		if err := r.startReplacements(fault, players); err != nil {
 			return err
 		}
 	}
@@ -166,6 +180,22 @@ func (r *run) reconnectPlayers(fault *injectedFault, directory *playerDirectory,
 		if err := survivor.send(instructions[index]); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// startReplacements restarts the instances of each victim. players is keyed by location index.
+func (r *run) startReplacements(fault *injectedFault, players map[int][]uint64) error {
+	for _, victim := range fault.victims {
+		replacement := &bot.Replacement{StartTime: r.startTime, Players: map[int][]uint64{}}
+		for _, location := range victim.locations {
+			replacement.Players[location] = players[location]
+		}
+		started, err := r.startBot(victim.assignment, replacement)
+		if err != nil {
+			return err
+		}
+		fault.replacements = append(fault.replacements, started)
 	}
 	return nil
 }
@@ -192,7 +222,7 @@ func (r *run) analyzeInstanceFault(fault *injectedFault, report *FaultReport) er
 		return err
 	}
 	// An action is stale if it was due after another instance had the actor's next lease.
-	return visitSamples([]*botProcess{fault.victim}, func(sample *bot.Sample) {
+	return visitSamples(fault.victims, func(sample *bot.Sample) {
 		reclaimTime, isReclaimed := reclaimTimes[sample.Actor]
 		switch {
 		case !isReclaimed || !sample.Kind.IsAction() || sample.EndTime() < reclaimTime:

@@ -33,8 +33,9 @@ type injectedFault struct {
 	// leaderlessShards lost their leader. Those in minorityShards also lost their majority.
 	leaderlessShards, minorityShards []*meridianv1.GroupStatus
 
-	victim, replacement *botProcess
-	// players were online on the victim, with heldItemCount items, and reconnected from restartTime on.
+	// Only workload.KillInstances can have several victims. replacements is parallel to victims.
+	victims, replacements []*botProcess
+	// players were online on the victims, with heldItemCount items, and reconnected from restartTime on.
 	players       []uint64
 	heldItemCount int64
 	restartTime   time.Time

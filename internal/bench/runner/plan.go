@@ -10,6 +10,9 @@ import (
 const (
 	// minInstancesPerProcess leaves each instance others to which its players can jump.
 	minInstancesPerProcess = 4
+	// maxInstancesPerVictim divides the instances of a fault among processes. One process runs its instances on one goroutine,
+	// which would otherwise limit their reclaim.
+	maxInstancesPerVictim = 500
 	// victimItemMargin keeps a victim's item count above the fault's while its players change.
 	victimItemMargin = 1.2
 )
@@ -37,7 +40,10 @@ func planProcesses(world *workload.World, workerIndex, workerCount, processCount
 			isReserved[location] = true
 			workerWeights[0] += world.Locations[location].Weight
 		}
-		victims = append(victims, assignment{locations: locations, faultIndex: index})
+		victimCount := (len(locations) + maxInstancesPerVictim - 1) / maxInstancesPerVictim
+		for _, share := range balanceLocations(world, locations, make([]float64, victimCount)) {
+			victims = append(victims, assignment{locations: share, faultIndex: index})
+		}
 	}
 	// Worker 0 keeps at least half of a worker's share, because the victims' players reconnect to its instances.
 	workerWeights[0] = min(workerWeights[0], 1/float64(workerCount))

@@ -225,8 +225,9 @@ func (r *run) applyLoad(ctx context.Context) error {
 	processes := r.listBots()
 	for index, scheduled := range r.Workload.Faults {
 		fault, inject := &injectedFault{Fault: scheduled}, r.injectNodeFault
-		if victimIndex := slices.IndexFunc(processes, func(process *botProcess) bool { return process.faultIndex == index }); victimIndex >= 0 {
-			fault.victim, inject = processes[victimIndex], r.injectInstanceFault
+		fault.victims = slices.DeleteFunc(slices.Clone(processes), func(process *botProcess) bool { return process.faultIndex != index })
+		if len(fault.victims) > 0 {
+			inject = r.injectInstanceFault
 		} else if r.target.local == nil {
 			if scheduled.IsNodeFault() && r.workers.index == 0 {
 				r.logf("The cluster is remote: inject %s (%s) yourself at %s, for %v", scheduled.Type, scheduled.Target,

@@ -124,8 +124,9 @@ func (w *Workload) Scale(factor float64) {
 		*count = max(int(math.Round(float64(*count)*factor)), min(*count, floor))
 	}
 	world := &w.World
+	minPlayersPerInstance := min(50, world.OnlinePlayers/max(1, world.Instances))
 	scaleCount(&world.Instances, 8)
-	scaleCount(&world.OnlinePlayers, 50*world.Instances)
+	scaleCount(&world.OnlinePlayers, minPlayersPerInstance*world.Instances)
 	scaleCount(&world.Commodities, 100)
 	scaleCount(&world.Corporations, 10)
 	w.ScaleStoredAccounts(factor)

@@ -30,8 +30,8 @@ const (
 	spreadMultiplier = 0x6A09E667F3BCC909
 )
 
-// World is the layout of a workload's accounts. Every process computes the same World from the same
-// workload, so the importer and the bots share no other state.
+// World is the layout of a workload's accounts. Every worker computes the same World from the same
+// workload, so the importers and the bots share no other state.
 //
 // Locations have Zipf-distributed populations. Each online player occupies a seat of a location, and
 // each seat has a rank in one Zipf distribution of activity over all online players. Ranks are spread
@@ -61,13 +61,7 @@ type Location struct {
 
 // NewWorld computes the layout of a prepared workload.
 func NewWorld(workload *Workload) *World {
-	parameters := &workload.World
-	world := &World{
-		Workload:     workload,
-		Locations:    make([]Location, parameters.Instances),
-		commodities:  NewWeightedSampler(computeZipfWeights(parameters.Commodities, parameters.Zipf.Commodities)),
-		corporations: NewWeightedSampler(computeZipfWeights(parameters.Corporations, parameters.Zipf.Corporations)),
-	}
+	parameters, world := &workload.World, NewPartialWorld(workload, Layout{})
 	// At least half of the players are offline, so that a login always finds one.
 	for world.playerItemCount < parameters.StoredItems || world.PlayerCount < 2*parameters.OnlinePlayers {
 		world.playerItemCount += world.CountPlayerItems(firstPlayer + uint64(world.PlayerCount))
@@ -78,6 +72,37 @@ func NewWorld(workload *Workload) *World {
 	}
 	if parameters.OnlinePlayers > 0 {
 		world.assignSeats()
+	}
+	return world
+}
+
+// Layout is the part of a World that one bot process needs. NewWorld visits every stored player, which takes
+// seconds at full size, and a restarted process would add those to the time of its reclaim.
+type Layout struct {
+	PlayerCount int
+	// Locations is keyed by the index in World.Locations.
+	Locations map[int]Location
+}
+
+// ExtractLayout returns the layout with the locations at locationIndexes.
+func (w *World) ExtractLayout(locationIndexes []int) Layout {
+	layout := Layout{PlayerCount: w.PlayerCount, Locations: map[int]Location{}}
+	for _, index := range locationIndexes {
+		layout.Locations[index] = w.Locations[index]
+	}
+	return layout
+}
+
+// NewPartialWorld returns a World whose locations outside layout are zero. It does not support CountItems.
+func NewPartialWorld(workload *Workload, layout Layout) *World {
+	parameters := &workload.World
+	world := &World{
+		Workload: workload, PlayerCount: layout.PlayerCount, Locations: make([]Location, parameters.Instances),
+		commodities:  NewWeightedSampler(computeZipfWeights(parameters.Commodities, parameters.Zipf.Commodities)),
+		corporations: NewWeightedSampler(computeZipfWeights(parameters.Corporations, parameters.Zipf.Corporations)),
+	}
+	for index, location := range layout.Locations {
+		world.Locations[index] = location
 	}
 	return world
 }
