@@ -106,6 +106,17 @@ linters:
             - github.com/dovetailforge/meridian/internal/base/memory/
             - github.com/dovetailforge/meridian/internal/base/platform$
             - github.com/dovetailforge/meridian/internal/ledger/
+        sdk-imports-only-api-and-base:
+          files: ["**/api/**", "**/client/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/dovetailforge/meridian/internal/base/
+          deny:
+            - {pkg: github.com/dovetailforge/meridian/internal/, desc: would be built into every game}
+        auth-imports-no-sdk:
+          files: ["**/internal/server/auth/**", "!$test"]
+          deny:
+            - {pkg: github.com/dovetailforge/meridian/client, desc: is the SDK; api/access has what both need}
         checker-imports-nothing-that-it-checks:
           files: ["**/internal/verify/checker/**", "!$test"]
           deny:

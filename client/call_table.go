@@ -4,9 +4,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/slots"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/base/retry"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
@@ -59,7 +59,7 @@ type call struct {
 	// hasSession is set for an action with a session, and for an open_session.
 	hasSession bool
 	// slot is that of the shard that serves the call first, or noSlot.
-	slot command.Slot
+	slot slots.Slot
 	// directLink is set while the attempt that is queued or sent bypasses the home link.
 	directLink   *link
 	lastCode     meridianv1.Code

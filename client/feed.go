@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/dovetailforge/meridian/api/access"
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/dial"
 )
@@ -149,7 +150,7 @@ func (r *feedReader) isUsable(ctx context.Context, address string) bool {
 func (r *feedReader) dialNode(address string) (*grpc.ClientConn, error) {
 	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
 	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation}
-	return dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
+	return access.DialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
 }
 
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {

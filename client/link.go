@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/dovetailforge/meridian/api/access"
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/dial"
@@ -108,7 +109,7 @@ func (c *Client) openFramedStream(dialed *link) error {
 
 func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
 	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(c.tlsConfig), monitor: &dialed.input}
-	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, dial.Dialer{Rotation: &c.rotation})
+	connection, err := access.DialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, dial.Dialer{Rotation: &c.rotation})
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/slots"
 	"github.com/dovetailforge/meridian/internal/base/retry"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
@@ -52,7 +52,7 @@ func (t *retryTable) QueueRetry(tag uint64) { (*Client)(t).queueCall(t.table.fin
 
 // getRetryGroup returns the top bits of the call's slot. A shard has consecutive slots, so few groups span two.
 func (c *call) getRetryGroup() uint8 {
-	return uint8(min(uint32(c.slot), command.SlotCount-1) * (math.MaxUint8 + 1) / command.SlotCount)
+	return uint8(min(uint32(c.slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
 }
 
 func (c *call) describeRetry() retry.Call {

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/slots"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/codec"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
 	// routesTag is the tag of GetRoutes, which is not in the call table. The tag of a call is never that low.
 	routesTag = 1
-	noSlot    = command.SlotCount
+	noSlot    = slots.Count
 
 	// A client asks for routes once it has sent minRoutedCallCount calls, so a short-lived one opens no direct link.
 	minRoutedCallCount = 32
@@ -57,21 +57,21 @@ type router struct {
 }
 
 // findSlot returns the slot of the shard that serves request first, or noSlot.
-func findSlot(request *meridianv1.Request) command.Slot {
+func findSlot(request *meridianv1.Request) slots.Slot {
 	switch body := request.Body.(type) {
 	case *meridianv1.Request_Action:
-		return command.AccountSlot(body.Action.GetActor())
+		return slots.ComputeAccountSlot(body.Action.GetActor())
 	case *meridianv1.Request_Read:
 		if accounts := body.Read.GetAccounts(); len(accounts) > 0 {
-			return command.AccountSlot(accounts[0].GetAccount())
+			return slots.ComputeAccountSlot(accounts[0].GetAccount())
 		}
-		return command.BookSlot(body.Read.GetBook().GetCommodity())
+		return slots.ComputeBookSlot(body.Read.GetBook().GetCommodity())
 	case *meridianv1.Request_ListOrders:
-		return command.AccountSlot(body.ListOrders.GetAccount())
+		return slots.ComputeAccountSlot(body.ListOrders.GetAccount())
 	case *meridianv1.Request_ListHistory:
-		return command.AccountSlot(body.ListHistory.GetAccount())
+		return slots.ComputeAccountSlot(body.ListHistory.GetAccount())
 	case *meridianv1.Request_GetItem:
-		return command.ItemSlot(body.GetItem.GetItemId())
+		return slots.ComputeItemSlot(body.GetItem.GetItemId())
 	}
 	return noSlot
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/slots"
 	"github.com/dovetailforge/meridian/internal/base/resumption"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
@@ -26,8 +26,8 @@ type Gap struct{ Slots []*meridianv1.SlotRange }
 
 // Contains reports whether the game must read account again, if it leases it.
 func (g Gap) Contains(account uint64) bool {
-	slot := uint32(command.AccountSlot(account))
-	return slices.ContainsFunc(g.Slots, func(slots *meridianv1.SlotRange) bool { return slots.First <= slot && slot <= slots.Last })
+	slot := uint32(slots.ComputeAccountSlot(account))
+	return slices.ContainsFunc(g.Slots, func(missing *meridianv1.SlotRange) bool { return missing.First <= slot && slot <= missing.Last })
 }
 
 // SubscriptionOptions configures a Subscription. OnNotification and OnGap are required, and are those of SessionOptions.

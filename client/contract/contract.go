@@ -15,7 +15,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // ErrNotFound reports that an escrow has no such contract of the expected kind. It may have ended.
@@ -145,8 +144,8 @@ func countPayments(amounts ...int64) int {
 
 // requireStepSize rejects, when a contract is offered, a later step that would have too many operations.
 func requireStepSize(step string, operationCount int) error {
-	if operationCount > command.MaxOperationCount {
-		return fmt.Errorf("the contract's %s would have %d operations, expected at most %d", step, operationCount, command.MaxOperationCount)
+	if operationCount > meridianv1.MaxOperationCount {
+		return fmt.Errorf("the contract's %s would have %d operations, expected at most %d", step, operationCount, meridianv1.MaxOperationCount)
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // Courier is the terms of a courier contract. The courier deposits Collateral and gets the goods in a package. For its
@@ -91,7 +90,7 @@ func NewCourierAcceptance(courier client.Party, open *Contract[Courier], contain
 	acceptance := open.beginStep(courier, "acceptance").RequireTime(time.Time{}, terms.Deadline).SetAttributes(escrow, open.Item.Id, attributes)
 	// Inside the contract, the package would put the goods one level deeper than the offer has shown to be possible.
 	// The largest offers of release a3c38c8 leave no operation for this move.
-	if countAcceptanceOperations(len(goods), terms.Collateral) <= command.MaxOperationCount {
+	if countAcceptanceOperations(len(goods), terms.Collateral) <= meridianv1.MaxOperationCount {
 		acceptance.MoveItem(escrow, emptyPackage.Id, client.Destination{Account: escrow})
 	}
 	for _, item := range goods {

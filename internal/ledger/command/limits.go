@@ -1,8 +1,10 @@
 package command
 
+import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+
 // The limits of the public API. docs/limits.md lists them.
 const (
-	MaxOperationCount       = 1000
+	MaxOperationCount       = meridianv1.MaxOperationCount
 	MaxPreconditionCount    = 1000
 	MaxAccountCount         = 256
 	MaxTransactionItemCount = 20_000

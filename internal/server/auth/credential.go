@@ -10,9 +10,9 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/dovetailforge/meridian/api/access"
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/client"
 )
 
 const (
@@ -115,12 +115,12 @@ func (a *Authority) signCredential(credential *meridianv1.Credential) (string, e
 }
 
 // IssueCredentials is IssueToken, with the result as a credentials file for the nodes at addresses.
-func (a *Authority) IssueCredentials(credential *meridianv1.Credential, addresses []string) (*client.Credentials, error) {
+func (a *Authority) IssueCredentials(credential *meridianv1.Credential, addresses []string) (*access.Credentials, error) {
 	token, err := a.IssueToken(credential)
 	if err != nil {
 		return nil, err
 	}
-	return &client.Credentials{Addresses: addresses, ClusterID: a.ClusterID(), CACertificate: a.CertificatePEM(), Token: token}, nil
+	return &access.Credentials{Addresses: addresses, ClusterID: a.ClusterID(), CACertificate: a.CertificatePEM(), Token: token}, nil
 }
 
 // parseToken checks only the signature of token.

@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dovetailforge/meridian/api/access"
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/client"
 )
 
 // ErrOtherCluster refuses a seed node whose certificate does not match the join token.
@@ -63,7 +63,7 @@ func DialFormation(address, joinToken, formationID string) (*grpc.ClientConn, er
 	if !hasPrefix || !hasToken {
 		return nil, errors.New("malformed join token: expected " + JoinTokenPrefix + "FINGERPRINT.TOKEN")
 	}
-	return client.DialGRPC(address, &tls.Config{
+	return access.DialGRPC(address, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The root is known only by its fingerprint, so VerifyConnection replaces the default verification.
 		InsecureSkipVerify: true,

@@ -60,7 +60,7 @@ namespace Meridian.Conformance
             {
                 new Line { error = error.Message }.Write(command.id);
             }
-            catch (Exception error)
+            catch (Exception error) when (error is not ThreadAbortException) // Mono aborts the pool's threads when Main returns.
             {
                 Environment.FailFast(error.ToString());
             }
