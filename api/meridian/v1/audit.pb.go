@@ -542,11 +542,440 @@ func (x *SupplyChange) GetBurned() string {
 	return ""
 }
 
+type ScanStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanStateRequest) Reset() {
+	*x = ScanStateRequest{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanStateRequest) ProtoMessage() {}
+
+func (x *ScanStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanStateRequest.ProtoReflect.Descriptor instead.
+func (*ScanStateRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{7}
+}
+
+// StateBatch has some of the rows of the state after exactly the transactions up to timestamp. Their order is unspecified.
+type StateBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in all batches of a stream. The feed continues with a start_timestamp of this plus 1.
+	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Those with a nonzero balance.
+	Wallets []*WalletRow `protobuf:"bytes,2,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Items   []*ItemRow   `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// The resting orders.
+	Orders []*OrderRow `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	// Those with a holder.
+	Claims         []*ClaimRow `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	FrozenAccounts []uint64    `protobuf:"varint,6,rep,packed,name=frozen_accounts,json=frozenAccounts,proto3" json:"frozen_accounts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StateBatch) Reset() {
+	*x = StateBatch{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateBatch) ProtoMessage() {}
+
+func (x *StateBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateBatch.ProtoReflect.Descriptor instead.
+func (*StateBatch) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StateBatch) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *StateBatch) GetWallets() []*WalletRow {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *StateBatch) GetItems() []*ItemRow {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *StateBatch) GetOrders() []*OrderRow {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *StateBatch) GetClaims() []*ClaimRow {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *StateBatch) GetFrozenAccounts() []uint64 {
+	if x != nil {
+		return x.FrozenAccounts
+	}
+	return nil
+}
+
+type WalletRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Currency      uint32                 `protobuf:"varint,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Balance       int64                  `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WalletRow) Reset() {
+	*x = WalletRow{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WalletRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WalletRow) ProtoMessage() {}
+
+func (x *WalletRow) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WalletRow.ProtoReflect.Descriptor instead.
+func (*WalletRow) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WalletRow) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *WalletRow) GetCurrency() uint32 {
+	if x != nil {
+		return x.Currency
+	}
+	return 0
+}
+
+func (x *WalletRow) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+type ItemRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Type          uint32                 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Quantity      int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	ContainerId   uint64                 `protobuf:"varint,5,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes    []byte                 `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemRow) Reset() {
+	*x = ItemRow{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemRow) ProtoMessage() {}
+
+func (x *ItemRow) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemRow.ProtoReflect.Descriptor instead.
+func (*ItemRow) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ItemRow) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ItemRow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ItemRow) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *ItemRow) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *ItemRow) GetContainerId() uint64 {
+	if x != nil {
+		return x.ContainerId
+	}
+	return 0
+}
+
+func (x *ItemRow) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ItemRow) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type OrderRow struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Account           uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Commodity         uint32                 `protobuf:"varint,3,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Side              Side                   `protobuf:"varint,4,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
+	Price             int64                  `protobuf:"varint,5,opt,name=price,proto3" json:"price,omitempty"`
+	RemainingQuantity int64                  `protobuf:"varint,6,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
+	ExpireTime        int64                  `protobuf:"varint,7,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *OrderRow) Reset() {
+	*x = OrderRow{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderRow) ProtoMessage() {}
+
+func (x *OrderRow) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderRow.ProtoReflect.Descriptor instead.
+func (*OrderRow) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OrderRow) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *OrderRow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OrderRow) GetCommodity() uint32 {
+	if x != nil {
+		return x.Commodity
+	}
+	return 0
+}
+
+func (x *OrderRow) GetSide() Side {
+	if x != nil {
+		return x.Side
+	}
+	return Side_SIDE_UNSPECIFIED
+}
+
+func (x *OrderRow) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *OrderRow) GetRemainingQuantity() int64 {
+	if x != nil {
+		return x.RemainingQuantity
+	}
+	return 0
+}
+
+func (x *OrderRow) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return 0
+}
+
+type ClaimRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Key           uint64                 `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
+	Holder        uint64                 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimRow) Reset() {
+	*x = ClaimRow{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimRow) ProtoMessage() {}
+
+func (x *ClaimRow) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
+func (*ClaimRow) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClaimRow) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
 var File_meridian_v1_audit_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/audit.proto\x12\vmeridian.v1\"\x0e\n" +
+	"\x17meridian/v1/audit.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"\x0e\n" +
 	"\fAuditRequest\"\xb1\x03\n" +
 	"\vAuditReport\x12\x16\n" +
 	"\x06passed\x18\x01 \x01(\bR\x06passed\x12\x1e\n" +
@@ -593,10 +1022,47 @@ const file_meridian_v1_audit_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\rR\x06reason\x12\x16\n" +
 	"\x06minted\x18\x05 \x01(\tR\x06minted\x12\x16\n" +
-	"\x06burned\x18\x06 \x01(\tR\x06burned2\x9d\x01\n" +
+	"\x06burned\x18\x06 \x01(\tR\x06burned\"\x12\n" +
+	"\x10ScanStateRequest\"\x8f\x02\n" +
+	"\n" +
+	"StateBatch\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x120\n" +
+	"\awallets\x18\x02 \x03(\v2\x16.meridian.v1.WalletRowR\awallets\x12*\n" +
+	"\x05items\x18\x03 \x03(\v2\x14.meridian.v1.ItemRowR\x05items\x12-\n" +
+	"\x06orders\x18\x04 \x03(\v2\x15.meridian.v1.OrderRowR\x06orders\x12-\n" +
+	"\x06claims\x18\x05 \x03(\v2\x15.meridian.v1.ClaimRowR\x06claims\x12'\n" +
+	"\x0ffrozen_accounts\x18\x06 \x03(\x04R\x0efrozenAccounts\"[\n" +
+	"\tWalletRow\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x18\n" +
+	"\abalance\x18\x03 \x01(\x03R\abalance\"\xc0\x01\n" +
+	"\aItemRow\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\rR\x04type\x12\x1a\n" +
+	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12!\n" +
+	"\fcontainer_id\x18\x05 \x01(\x04R\vcontainerId\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\a \x01(\fR\n" +
+	"attributes\"\xdf\x01\n" +
+	"\bOrderRow\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
+	"\tcommodity\x18\x03 \x01(\rR\tcommodity\x12%\n" +
+	"\x04side\x18\x04 \x01(\x0e2\x11.meridian.v1.SideR\x04side\x12\x14\n" +
+	"\x05price\x18\x05 \x01(\x03R\x05price\x12-\n" +
+	"\x12remaining_quantity\x18\x06 \x01(\x03R\x11remainingQuantity\x12\x1f\n" +
+	"\vexpire_time\x18\a \x01(\x03R\n" +
+	"expireTime\"N\n" +
+	"\bClaimRow\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\x04R\x06holder2\xe4\x01\n" +
 	"\aAuditor\x12<\n" +
 	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x18.meridian.v1.AuditReport\x12T\n" +
-	"\x10GetSupplyChanges\x12$.meridian.v1.GetSupplyChangesRequest\x1a\x1a.meridian.v1.SupplyChangesB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x10GetSupplyChanges\x12$.meridian.v1.GetSupplyChangesRequest\x1a\x1a.meridian.v1.SupplyChanges\x12E\n" +
+	"\tScanState\x12\x1d.meridian.v1.ScanStateRequest\x1a\x17.meridian.v1.StateBatch0\x01B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_audit_proto_rawDescOnce sync.Once
@@ -610,7 +1076,7 @@ func file_meridian_v1_audit_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_audit_proto_rawDescData
 }
 
-var file_meridian_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_meridian_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_meridian_v1_audit_proto_goTypes = []any{
 	(*AuditRequest)(nil),            // 0: meridian.v1.AuditRequest
 	(*AuditReport)(nil),             // 1: meridian.v1.AuditReport
@@ -619,21 +1085,35 @@ var file_meridian_v1_audit_proto_goTypes = []any{
 	(*GetSupplyChangesRequest)(nil), // 4: meridian.v1.GetSupplyChangesRequest
 	(*SupplyChanges)(nil),           // 5: meridian.v1.SupplyChanges
 	(*SupplyChange)(nil),            // 6: meridian.v1.SupplyChange
+	(*ScanStateRequest)(nil),        // 7: meridian.v1.ScanStateRequest
+	(*StateBatch)(nil),              // 8: meridian.v1.StateBatch
+	(*WalletRow)(nil),               // 9: meridian.v1.WalletRow
+	(*ItemRow)(nil),                 // 10: meridian.v1.ItemRow
+	(*OrderRow)(nil),                // 11: meridian.v1.OrderRow
+	(*ClaimRow)(nil),                // 12: meridian.v1.ClaimRow
+	(Side)(0),                       // 13: meridian.v1.Side
 }
 var file_meridian_v1_audit_proto_depIdxs = []int32{
-	2, // 0: meridian.v1.AuditReport.currencies:type_name -> meridian.v1.AssetReport
-	2, // 1: meridian.v1.AuditReport.item_types:type_name -> meridian.v1.AssetReport
-	3, // 2: meridian.v1.AssetReport.reasons:type_name -> meridian.v1.ReasonSupply
-	6, // 3: meridian.v1.SupplyChanges.changes:type_name -> meridian.v1.SupplyChange
-	0, // 4: meridian.v1.Auditor.Audit:input_type -> meridian.v1.AuditRequest
-	4, // 5: meridian.v1.Auditor.GetSupplyChanges:input_type -> meridian.v1.GetSupplyChangesRequest
-	1, // 6: meridian.v1.Auditor.Audit:output_type -> meridian.v1.AuditReport
-	5, // 7: meridian.v1.Auditor.GetSupplyChanges:output_type -> meridian.v1.SupplyChanges
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: meridian.v1.AuditReport.currencies:type_name -> meridian.v1.AssetReport
+	2,  // 1: meridian.v1.AuditReport.item_types:type_name -> meridian.v1.AssetReport
+	3,  // 2: meridian.v1.AssetReport.reasons:type_name -> meridian.v1.ReasonSupply
+	6,  // 3: meridian.v1.SupplyChanges.changes:type_name -> meridian.v1.SupplyChange
+	9,  // 4: meridian.v1.StateBatch.wallets:type_name -> meridian.v1.WalletRow
+	10, // 5: meridian.v1.StateBatch.items:type_name -> meridian.v1.ItemRow
+	11, // 6: meridian.v1.StateBatch.orders:type_name -> meridian.v1.OrderRow
+	12, // 7: meridian.v1.StateBatch.claims:type_name -> meridian.v1.ClaimRow
+	13, // 8: meridian.v1.OrderRow.side:type_name -> meridian.v1.Side
+	0,  // 9: meridian.v1.Auditor.Audit:input_type -> meridian.v1.AuditRequest
+	4,  // 10: meridian.v1.Auditor.GetSupplyChanges:input_type -> meridian.v1.GetSupplyChangesRequest
+	7,  // 11: meridian.v1.Auditor.ScanState:input_type -> meridian.v1.ScanStateRequest
+	1,  // 12: meridian.v1.Auditor.Audit:output_type -> meridian.v1.AuditReport
+	5,  // 13: meridian.v1.Auditor.GetSupplyChanges:output_type -> meridian.v1.SupplyChanges
+	8,  // 14: meridian.v1.Auditor.ScanState:output_type -> meridian.v1.StateBatch
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_audit_proto_init() }
@@ -641,13 +1121,14 @@ func file_meridian_v1_audit_proto_init() {
 	if File_meridian_v1_audit_proto != nil {
 		return
 	}
+	file_meridian_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_audit_proto_rawDesc), len(file_meridian_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Auditor_Audit_FullMethodName            = "/meridian.v1.Auditor/Audit"
 	Auditor_GetSupplyChanges_FullMethodName = "/meridian.v1.Auditor/GetSupplyChanges"
+	Auditor_ScanState_FullMethodName        = "/meridian.v1.Auditor/ScanState"
 )
 
 // AuditorClient is the client API for Auditor service.
@@ -35,6 +36,9 @@ type AuditorClient interface {
 	// GetSupplyChanges sums the mints and burns of an interval from the history. It reads no rows, and its cost
 	// grows with the interval's transactions. A node caches its latest results, so repeat the same intervals.
 	GetSupplyChanges(ctx context.Context, in *GetSupplyChangesRequest, opts ...grpc.CallOption) (*SupplyChanges, error)
+	// ScanState streams every wallet, item, order and claim at one cut, which includes all that was acknowledged before
+	// the call. It ends with UNAVAILABLE if a shard changes its leader meanwhile; a new call has a new cut.
+	ScanState(ctx context.Context, in *ScanStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateBatch], error)
 }
 
 type auditorClient struct {
@@ -65,6 +69,25 @@ func (c *auditorClient) GetSupplyChanges(ctx context.Context, in *GetSupplyChang
 	return out, nil
 }
 
+func (c *auditorClient) ScanState(ctx context.Context, in *ScanStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Auditor_ServiceDesc.Streams[0], Auditor_ScanState_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ScanStateRequest, StateBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Auditor_ScanStateClient = grpc.ServerStreamingClient[StateBatch]
+
 // AuditorServer is the server API for Auditor service.
 // All implementations must embed UnimplementedAuditorServer
 // for forward compatibility.
@@ -77,6 +100,9 @@ type AuditorServer interface {
 	// GetSupplyChanges sums the mints and burns of an interval from the history. It reads no rows, and its cost
 	// grows with the interval's transactions. A node caches its latest results, so repeat the same intervals.
 	GetSupplyChanges(context.Context, *GetSupplyChangesRequest) (*SupplyChanges, error)
+	// ScanState streams every wallet, item, order and claim at one cut, which includes all that was acknowledged before
+	// the call. It ends with UNAVAILABLE if a shard changes its leader meanwhile; a new call has a new cut.
+	ScanState(*ScanStateRequest, grpc.ServerStreamingServer[StateBatch]) error
 	mustEmbedUnimplementedAuditorServer()
 }
 
@@ -92,6 +118,9 @@ func (UnimplementedAuditorServer) Audit(context.Context, *AuditRequest) (*AuditR
 }
 func (UnimplementedAuditorServer) GetSupplyChanges(context.Context, *GetSupplyChangesRequest) (*SupplyChanges, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSupplyChanges not implemented")
+}
+func (UnimplementedAuditorServer) ScanState(*ScanStateRequest, grpc.ServerStreamingServer[StateBatch]) error {
+	return status.Error(codes.Unimplemented, "method ScanState not implemented")
 }
 func (UnimplementedAuditorServer) mustEmbedUnimplementedAuditorServer() {}
 func (UnimplementedAuditorServer) testEmbeddedByValue()                 {}
@@ -150,6 +179,17 @@ func _Auditor_GetSupplyChanges_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Auditor_ScanState_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ScanStateRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AuditorServer).ScanState(m, &grpc.GenericServerStream[ScanStateRequest, StateBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Auditor_ScanStateServer = grpc.ServerStreamingServer[StateBatch]
+
 // Auditor_ServiceDesc is the grpc.ServiceDesc for Auditor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -166,6 +206,12 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Auditor_GetSupplyChanges_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ScanState",
+			Handler:       _Auditor_ScanState_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "meridian/v1/audit.proto",
 }

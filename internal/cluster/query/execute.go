@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/query/statescan"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -37,6 +39,11 @@ type Source struct {
 	History *history.View
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
 	Rows rows.Reader
+	// RetainRows is set with Rows, and keeps that open until release is called.
+	RetainRows func() (release func())
+	// Scans belongs to the replica, and Time is its monotonic time.
+	Scans *statescan.Table
+	Time  time.Duration
 	// Imports belongs to History's log.
 	Imports *ImportCache
 	// Fail stops the node.
@@ -104,6 +111,13 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		})
 	case operationListItems:
 		return s.listItemGroup(request, reply)
+	case operationOpenScan:
+		return s.openScan(request)
+	case operationReadScan:
+		return s.readScan(request, reply)
+	case operationCloseScan:
+		s.Scans.RemoveScan(request.key)
+		return nil
 	case operationTallyRows:
 		return s.tallyRows(reply)
 	case operationTallyHistory:

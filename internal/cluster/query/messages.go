@@ -47,6 +47,11 @@ const (
 	operationListPositions
 	// operationListPlacements is operationListPlacement for the sorted transactions keys together.
 	operationListPlacements
+	// operationOpenScan keeps a checkpoint as the scan key. operationReadScan returns in tally the cursor after kind, and the
+	// page before it as of maxTimestamp. operationCloseScan releases the checkpoint.
+	operationOpenScan
+	operationReadScan
+	operationCloseScan
 )
 
 // shardRequest is the payload of a command.TypeQuery command.

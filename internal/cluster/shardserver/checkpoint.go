@@ -227,7 +227,8 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	s.memoryLimitBytes = s.options.MemoryLimitBytes()
 	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil
 	if len(active.queries) > 0 {
-		active.source.Rows = s.store.NewSnapshot()
+		snapshot := &sharedSnapshot{Snapshot: s.store.NewSnapshot()}
+		active.source.Rows, active.source.RetainRows = snapshot, snapshot.retain
 		s.runQueries(active.source, active.queries...)
 	} else {
 		active.closeView()

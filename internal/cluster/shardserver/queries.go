@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
+	"github.com/dovetailforge/meridian/internal/cluster/query/statescan"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -20,6 +21,7 @@ type queryState struct {
 	// awaitingCheckpoint holds the queries for the next checkpoint that begins.
 	awaitingCheckpoint []routing.Call
 	imports            query.ImportCache
+	scans              statescan.Table
 	// publisher holds the polls, and on every replica the recent notifications.
 	publisher *notification.Publisher
 }
@@ -99,7 +101,7 @@ func (s *Server) runReadyQueries() {
 // captureSource returns the shard's present history and clocks. The caller closes its History.
 func (s *Server) captureSource() query.Source {
 	return query.Source{
-		Fail: s.fail, Imports: &s.queries.imports,
+		Fail: s.fail, Imports: &s.queries.imports, Scans: &s.queries.scans, Time: s.options.Runtime.MonotonicTime(),
 		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
 		Lineage: s.lifecycle.lineage, IsRestoring: s.lifecycle.isRestored,
@@ -199,6 +201,7 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 }
 
 func (s *Server) failQueries(now time.Duration, status routing.Status) {
+	s.queries.scans.RemoveIdleScans(now)
 	s.queries.publisher.FailPolls(now, status, s.replyToPoll)
 	s.queries.awaitingCheckpoint = s.failExpiredCalls(s.queries.awaitingCheckpoint, now, status)
 	if active := s.checkpoints.active; active != nil {

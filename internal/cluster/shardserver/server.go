@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -393,6 +394,7 @@ func (s *Server) Close(done func()) {
 		s.queue.PostAfter(pollInterval, func() { s.Close(done) })
 		return
 	}
+	s.queries.scans.RemoveIdleScans(math.MaxInt64)
 	s.checkpoints.active.closeView()
 	s.closeStorage(done)
 }

@@ -18,7 +18,10 @@ type Visitor struct {
 	// Item receives each item. The items always equal the sum of the applied effects, so an item that came
 	// back before its departure was applied appears twice, once without its container and attributes.
 	// item.Attributes is valid only during the call.
-	Item   func(account uint64, item Item)
+	Item func(account uint64, item Item)
+	// Claim receives each claim with a holder, and Frozen each frozen account.
+	Claim  func(account, key, holder uint64)
+	Frozen func(account uint64)
 	Supply func(Supply)
 	Digest func(ItemDigest)
 }
@@ -71,6 +74,9 @@ func (v *Visitor) visitAccountRow(stored account, keySuffix, value []byte) error
 	if err != nil {
 		return err
 	}
+	if stored.isFrozen && v.Frozen != nil {
+		v.Frozen(stored.id)
+	}
 	if stored.marketBalance != 0 {
 		v.Wallet(stored.id, command.MarketCurrency, stored.marketBalance)
 	}
@@ -83,6 +89,10 @@ func (v *Visitor) visitAccountRow(stored account, keySuffix, value []byte) error
 		switch entry := cursor.Record(); entry.Key.High {
 		case walletKey:
 			v.Wallet(stored.id, uint32(entry.Key.Low), entry.Amount)
+		case claimKey:
+			if v.Claim != nil {
+				v.Claim(stored.id, entry.Key.Low, entry.Version)
+			}
 		case displacedKey:
 			v.Item(stored.id, Item{ID: entry.Key.Low, Version: entry.Version, Quantity: entry.Amount, Type: entry.Type})
 		}

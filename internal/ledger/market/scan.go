@@ -1,11 +1,14 @@
 package market
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -61,6 +64,31 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 		})
 	}
 	return nil
+}
+
+// ScanOrders passes the stored resting orders of the books in slots to visit, in the order of their keys. It may run on any goroutine.
+func ScanOrders(reader rows.Reader, slots command.SlotRange, visit func(*meridianv1.OrderRow)) error {
+	headers, _, err := scanHeaders(reader)
+	slices.SortFunc(headers, func(left, right bookHeader) int {
+		return bytes.Compare(appendRowKey(nil, left.commodity, 0, 0), appendRowKey(nil, right.commodity, 0, 0))
+	})
+	for _, header := range headers {
+		if err != nil || header.openOrderCount == 0 || !slots.Contains(command.BookSlot(header.commodity)) {
+			continue
+		}
+		reader.Scan(appendRowKey(nil, header.commodity, orderRow, 0), appendRowKey(nil, header.commodity, orderRow+1, 0), func(key, value []byte) bool {
+			row := codec.NewReader(value)
+			terms := readOrderTerms(&row)
+			if err = checkEndOfRow(key, &row); err == nil && terms.quantity != 0 {
+				visit(&meridianv1.OrderRow{
+					Account: terms.account, Id: terms.id, Commodity: header.commodity, Side: terms.side, Price: terms.price,
+					RemainingQuantity: terms.quantity, ExpireTime: terms.expireTime,
+				})
+			}
+			return err == nil
+		})
+	}
+	return err
 }
 
 // scanHeaders returns the headers of all stored books, which may include some of other shards. hasLayoutRow is false
