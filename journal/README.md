@@ -34,6 +34,9 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Slow nodes, failover times and hedged calls](slow-nodes.md)
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
+- [Aligned rounds](aligned-rounds.md)
+- [One log for each node, and other ways to share a round](shared-log.md)
+- [New log segments without zeros](log-segment-allocation.md)
 - [The published runs on separate machines](network-runs.md)
 - [What limited 12 and 48 machines](delta-bandwidth.md)
 - [The fixed cost of a lightly loaded node](fixed-cost.md)
