@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
@@ -82,6 +83,6 @@ func (p *proposer) admitToBacklog(call *routing.Call, now time.Duration) bool {
 }
 
 func (p *proposer) queueCall(call routing.Call) {
-	p.queued[call.Class] = append(p.queued[call.Class], call)
+	p.queued[call.Class] = slices.Insert(p.queued[call.Class], findQueueIndex(p.queued[call.Class], call.Payload), call)
 	p.usage.addQueuedBytes(&call, len(call.Payload))
 }

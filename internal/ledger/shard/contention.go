@@ -41,7 +41,7 @@ func (t *transactionProtocol) markWaiting(f *fragment) {
 // tryVoteFirst reports whether the new attempt f, which is to be handed off to the shard of its other accounts, has
 // voted. If not, it has made that shard a participant.
 func (t *transactionProtocol) tryVoteFirst(f *fragment) bool {
-	if t.proposePosition(f, true); !t.fragments.queues.HasWaiter(&f.entry) && t.evaluateFragment(f) {
+	if t.proposePosition(f, true); !t.fragments.queues.HasWaiter(&f.entry) && t.evaluateAfterReads(f) {
 		return true
 	}
 	f.participants, f.decidingShard = append(f.participants, participant{shard: f.decidingShard}), 0

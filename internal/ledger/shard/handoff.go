@@ -39,6 +39,9 @@ func (t *transactionProtocol) handOff(f *fragment) {
 		message = t.beginMessage(messageHandoff, f.id, t.clock.Value())
 	}
 	t.sendHandoff(f, append(codec.AppendInt(message, header), f.encoded...))
+	if c.Type == command.TypeRead && !c.UsesBook() {
+		t.noteHandedOffRead(f)
+	}
 }
 
 func (t *transactionProtocol) sendHandoff(f *fragment, message []byte) {

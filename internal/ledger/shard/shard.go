@@ -186,7 +186,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
-	s.readBudget.entryBytes, s.moveBudget.entryBytes = 0, 0
+	s.readBudget.entryBytes, s.moveBudget.entryBytes, s.transactions.entryReads = 0, 0, entryReads{}
 	s.releaseLargeScratch()
 	s.fragments.prefetchFreePlans()
 	s.books.expireOrders()

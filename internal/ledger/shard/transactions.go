@@ -35,6 +35,7 @@ type transactionProtocol struct {
 
 	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
 	maxHandoffWaitMs uint64
+	entryReads       entryReads
 }
 
 // proposePosition gives a new fragment a position after every fragment that the shard knows of.

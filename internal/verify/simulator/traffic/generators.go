@@ -42,6 +42,7 @@ var generators = []generator{
 	{5, (*Clients).readPart},
 	{3, (*Clients).readBook},
 	{4, (*Clients).readAccounts},
+	{2, (*Clients).readAroundPayments},
 	{4, (*Clients).sendQuery},
 	{4, func(c *Clients, _ *account) { c.repeatAction(c.drawEarlierAction()) }},
 }
