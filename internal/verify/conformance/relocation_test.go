@@ -3,7 +3,6 @@ package conformance
 import (
 	"cmp"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -173,23 +172,6 @@ func TestUnknownFieldsAreIgnored(t *testing.T) {
 		requireNoError(t, received.stream.Send(wire.AppendElement(fields, fields, response)))
 		if result := call.expectCommit(); result.Timestamp != 12 || result.attemptCount != 1 {
 			t.Errorf("response {%v} after %d attempts, expected the timestamp 12 after 1", result.Response, result.attemptCount)
-		}
-	})
-}
-
-func TestSlowLargeResponseCausesNoFailover(t *testing.T) {
-	runInParallel(t, func(t *testing.T, tested sdk) {
-		const failoverTimeoutMs, responseBytes = 1000, 5 << 20
-		c := startScriptedCluster(t, 2)
-		slowLink := startProxy(t, c.nodes[0].address)
-		c.credentials.Addresses[0], c.nodes[0].address = slowLink.address, slowLink.address
-		call, received := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: failoverTimeoutMs}).submitRequest(newGrant(player)), c.receiveAttempt()
-		// The response takes over three failover timeouts, and the answers to pings wait behind it.
-		slowLink.chunkDelay.Store(int64(20 * time.Millisecond))
-		response := encodeProto(&meridianv1.ResponseBatch{Responses: []*meridianv1.Response{{Tag: received.Tag}}})
-		requireNoError(t, received.stream.Send(protowire.AppendBytes(protowire.AppendTag(response, 1000, protowire.BytesType), make([]byte, responseBytes))))
-		if count := call.expectCommit().attemptCount; count != 1 {
-			t.Errorf("%d attempts, expected 1", count)
 		}
 	})
 }

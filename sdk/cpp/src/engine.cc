@@ -10,6 +10,8 @@ constexpr Duration kScanDelayPerCall = 10us;
 // Groups retries that are due at about the same time into one batch.
 constexpr Duration kMinMaintenanceDelay = 4ms;
 constexpr std::size_t kLargeBatchBytes = 32 << 10;
+// A download whose last bytes are older than this has ended or stalled.
+constexpr Duration kMaxDownloadPause = 1s;
 // The calls of a former home link wait at most this many failover timeouts.
 constexpr int kRetiredLinkFactor = 10;
 
@@ -69,6 +71,8 @@ void Engine::cancel_call(std::uint64_t tag) {
 
 void Engine::send_batch(Time now) {
   Connection* connection = home_.get_connection();
+  if (router_.has_renewal_link() && !has_large_transfer(now)) router_.replace_renewal_link(nullptr);
+  router_.route_renewals(now);
   if (table_.get_home_queue().empty() || !connection || !connection->is_writable()) return;
   batch_.clear();
   retries_.queue_retries_for_batch(now);
@@ -84,8 +88,27 @@ void Engine::handle_writable(Connection& source) {
 }
 
 void Engine::handle_partial_frame(Connection& source) {
-  if (&source == home_.get_connection()) return home_.record_liveness(Clock::now());
-  if (router_.find_leader(source)->expiry_time != Time()) source.expect_frame(failover_timeout_);
+  const Time now = Clock::now();
+  Leader* leader = router_.find_leader(source);
+  if (!leader) return home_.record_liveness(partial_frame_time_ = now);
+  if (leader->expiry_time == Time()) return;
+  // A former home link lasts while it makes progress.
+  leader->expiry_time = std::max(leader->expiry_time, now + kRetiredLinkFactor * failover_timeout_);
+  source.expect_frame(failover_timeout_);
+}
+
+bool Engine::has_large_transfer(Time now) {
+  return now < partial_frame_time_ + kMaxDownloadPause || std::ranges::any_of(table_.get_calls(), [](const Call& call) {
+           return call.state == CallState::kSent && !call.leader && call.result.encoded_request.size() >= kLargeBatchBytes;
+         });
+}
+
+bool Engine::take_renewal_link(std::unique_ptr<Connection>& dialed) {
+  const Time now = Clock::now();
+  if (!has_large_transfer(now)) return false;
+  router_.replace_renewal_link(std::move(dialed));
+  send_batch(now);
+  return true;
 }
 
 void Engine::handle_batch_fields(Connection& source, Leader* leader, const std::shared_ptr<const v1::ResponseBatch>& batch,

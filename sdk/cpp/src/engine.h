@@ -24,7 +24,8 @@ class Engine final : HomeLink::Listener {
 
   Engine(EventLoop& loop, const Options& options, Mailbox& mailbox, Observer& observer);
 
-  HomeLink& get_home_link() { return home_; }
+  // Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.
+  void try_next_node(Duration min_age) { home_.try_next_node(min_age, has_large_transfer(Clock::now())); }
 
   // Takes calls, and sends them as one batch.
   void send_calls(CallList calls);
@@ -48,8 +49,10 @@ class Engine final : HomeLink::Listener {
   void handle_error(Connection& source, const ConnectionError& error) override;
   void handle_link_change() override;
   void retire_connection(std::unique_ptr<Connection> previous) override;
+  bool take_renewal_link(std::unique_ptr<Connection>& dialed) override;
   void handle_dial_error(const ConnectionError& error) override;
 
+  bool has_large_transfer(Time now);
   void send_batch(Time now);
   void handle_batch_fields(Connection& source, Leader* leader, const std::shared_ptr<const v1::ResponseBatch>& batch, Time now);
   void match_response(Leader* source, std::shared_ptr<const v1::Response> response, bool is_batch_large, Time now);
@@ -73,6 +76,8 @@ class Engine final : HomeLink::Listener {
   Timer timer_;
   // When timer_ was due, and when to look for calls that are past their deadline.
   Time maintenance_time_, expiry_scan_time_ = kNever;
+  // When a part of a frame last arrived on the home link.
+  Time partial_frame_time_;
   ConnectionError dial_error_;
   // The io_handler of a call in ended_ has not run yet. The calls in deliverable_ are for the mailbox.
   CallList ended_, deliverable_;

@@ -26,7 +26,7 @@ HomeLink::HomeLink(EventLoop& loop, const Options& options, Listener& listener)
       dialer_(loop, std::bind_front(&HomeLink::finish_dialing, this)),
       prober_(loop,
               [this](std::unique_ptr<Connection> dialed, const ConnectionError&) {
-                if (dialed) replace_connection(std::move(dialed));
+                if (dialed && !listener_.take_renewal_link(dialed)) replace_connection(std::move(dialed));
               }),
       relocator_(loop, book_, probe_, [this](std::unique_ptr<Connection> dialed) {
         listener_.retire_connection(std::move(connection_));
@@ -66,9 +66,10 @@ Time HomeLink::check_node(Time now, Duration timer_delay) {
   return next_time;
 }
 
-void HomeLink::try_next_node(Duration min_age) {
+void HomeLink::try_next_node(Duration min_age, bool may_repeat_node) {
   if (!connection_ || dialer_.is_running() || prober_.is_running() || Clock::now() - connection_time_ < min_age) return;
   AddressList others = book_.list_after(connection_->get_address());
+  if (may_repeat_node) others.push_back(connection_->get_address());
   if (!others.empty()) prober_.start({.addresses = std::move(others), .stagger = kOutageDialStagger, .probe = &probe_});
 }
 

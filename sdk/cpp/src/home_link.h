@@ -17,6 +17,8 @@ class HomeLink {
     virtual void handle_link_change() = 0;
     // A move has replaced previous, which still owes responses. handle_link_change follows.
     virtual void retire_connection(std::unique_ptr<Connection> previous) = 0;
+    // A connection that try_next_node has dialed replaces the home link, unless this takes it.
+    virtual bool take_renewal_link(std::unique_ptr<Connection>& dialed) = 0;
     // A round of dials failed while there was no connection. Another follows.
     virtual void handle_dial_error(const ConnectionError& error) = 0;
 
@@ -39,8 +41,8 @@ class HomeLink {
   Time check_node(Time now, Duration timer_delay);
   // Call it after a change of the connection's NodeState.
   void plan_move() { relocator_.plan_move(connection_.get()); }
-  // Moves the client to the next node that answers, unless its connection is younger than min_age.
-  void try_next_node(Duration min_age);
+  // Dials the next node that answers, unless the connection is younger than min_age. That may be its own node if may_repeat_node.
+  void try_next_node(Duration min_age, bool may_repeat_node);
   // Replaces a connection that has failed, preferring the other nodes.
   void reconnect();
 

@@ -29,7 +29,8 @@ Router::Router(EventLoop& loop, CallTable& table, Connection::Listener& listener
       is_disabled_(is_disabled),
       dialer_(loop, [this](std::unique_ptr<Connection> dialed, const ConnectionError&) { finish_dialing(std::move(dialed)); }) {}
 
-Leader* Router::find_leader(const Connection& connection) const {
+Leader* Router::find_leader(const Connection& connection) {
+  if (renewal_link_.connection.get() == &connection) return &renewal_link_;
   for (const auto* list : {&leaders_, &retired_links_}) {
     for (const auto& leader : *list) {
       if (leader->connection.get() == &connection) return leader.get();
@@ -56,6 +57,27 @@ void Router::close_unused_retired_links() {
 
 void Router::ping_retired_links(Duration timeout) {
   for (const auto& retired : retired_links_) retired->connection->expect_ping_answer(timeout);
+}
+
+void Router::replace_renewal_link(std::unique_ptr<Connection> connection) {
+  renewal_link_.connection = std::move(connection);
+  renewal_link_.queue.clear();
+  if (has_renewal_link()) renewal_link_.connection->set_listener(listener_);
+  for (Call& call : table_.get_calls()) {
+    if (call.is_renewal && (call.state == CallState::kSent || call.leader)) table_.queue_call(call);
+  }
+}
+
+void Router::route_renewals(Time now) {
+  // Renewals are at the front of that queue.
+  for (SendQueue& queue = table_.get_home_queue(); has_renewal_link() && !queue.empty(); queue.pop_front()) {
+    Call* call = table_.find_call(queue.front());
+    if (call && !call->is_renewal) break;
+    if (!call || call->state != CallState::kQueued) continue;
+    table_.set_leader(*call, renewal_link_);
+    renewal_link_.queue.push_back(call->tag);
+  }
+  send_batch(renewal_link_, now);
 }
 
 void Router::append_refresh(std::string& batch, Time now) {

@@ -32,7 +32,7 @@ class Router {
   Router(EventLoop& loop, CallTable& table, Connection::Listener& listener, bool is_disabled);
 
   // Returns null for the home link.
-  Leader* find_leader(const Connection& connection) const;
+  Leader* find_leader(const Connection& connection);
 
   // Appends a GetRoutes to an encoded batch of the home link, if one is due.
   void append_refresh(std::string& batch, Time now);
@@ -56,6 +56,12 @@ class Router {
   // Fails each of those links whose node does not answer within timeout.
   void ping_retired_links(Duration timeout);
 
+  // Sets the connection, or null, that carries the renewals while a large transfer occupies the home link.
+  void replace_renewal_link(std::unique_ptr<Connection> connection);
+  bool has_renewal_link() const { return renewal_link_.connection != nullptr; }
+  // Moves the renewals from the home link's queue to that connection, if there is one, and sends them.
+  void route_renewals(Time now);
+
  private:
   bool is_worthwhile(Time now) const;
   bool is_eligible(const Leader& leader, Time now) const;
@@ -72,6 +78,7 @@ class Router {
   Dialer dialer_;
   Leader* dialed_leader_ = nullptr;
   std::vector<std::unique_ptr<Leader>> leaders_, retired_links_;
+  Leader renewal_link_{.address = {}, .expiry_time = kNever};
   // shard_leaders_ has the leader, or null, of the shard that ends at each of last_slots_.
   std::vector<std::uint32_t> last_slots_;
   std::vector<Leader*> shard_leaders_;

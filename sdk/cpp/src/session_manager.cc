@@ -109,7 +109,7 @@ void SessionManager::finish_renewal(Entry& entry, const Call& renewal) {
     case Outcome::kUnknown:
       // A node that reaches other shards, but not this session's, is never suspected. The shard may also have no majority, so the
       // intervals between changes of the node double.
-      if (std::has_single_bit(++entry.failed_renewal_count)) engine_.get_home_link().try_next_node(entry.renewal_interval / 2);
+      if (std::has_single_bit(++entry.failed_renewal_count)) engine_.try_next_node(entry.renewal_interval / 2);
       return send_renewal(entry);
   }
 }

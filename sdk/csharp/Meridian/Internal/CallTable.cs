@@ -71,9 +71,9 @@ namespace Meridian.Internal
         }
 
         /// <summary>Returns an encoded RequestBatch for <paramref name="connection"/>, which may be empty. The calls that do not fit stay queued.</summary>
-        public byte[] TakeBatch(Connection connection, double now)
+        public byte[] TakeBatch(Connection connection, double now, bool hasOnlyRenewals = false)
         {
-            while (HasQueuedCalls && _batch.Length < FullBatchBytes)
+            while ((hasOnlyRenewals ? _renewals.Count > 0 : HasQueuedCalls) && _batch.Length < FullBatchBytes)
             {
                 Call call = (_renewals.Count > 0 ? _renewals : _queue).Dequeue();
                 if (call.State != CallState.Queued || call.Deadline <= now) continue;

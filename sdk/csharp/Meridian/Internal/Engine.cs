@@ -16,6 +16,9 @@ namespace Meridian.Internal
         private const double MinMaintenanceDelay = 4;
         // The calls of a former connection wait at most this many failover timeouts.
         private const int FormerConnectionFactor = 10;
+        // A download whose last bytes are older than this has ended or stalled.
+        private const double MaxDownloadPause = 1000;
+        private const int LargeRequestBytes = 32 << 10;
 
         private readonly ClientOptions _options;
         private readonly Mailbox _mailbox;
@@ -26,6 +29,10 @@ namespace Meridian.Internal
         private readonly Dictionary<Connection, double> _formerConnections = new();
         // When _timer was due, and when to look for calls that are past their deadline.
         private double _maintenanceTime, _expiryScanTime = Clock.Never;
+        // When a part of a frame last arrived on the home link.
+        private double _partialFrameTime = Clock.LongAgo;
+        // Carries the renewals while a large transfer occupies the home link.
+        private Connection? _renewalLink;
         private ConnectionException? _dialError;
 
         public Engine(EventLoop loop, Credentials credentials, ClientOptions options, Mailbox mailbox)
@@ -34,9 +41,11 @@ namespace Meridian.Internal
             Home = new HomeLink(new DialSettings(loop, credentials, options), new AddressBook(credentials, options), this);
         }
 
-        public HomeLink Home { get; }
-
         public List<SessionKeeper> Sessions { get; } = new();
+
+        private HomeLink Home { get; }
+
+        private double FailoverTimeout => _options.FailoverTimeout.TotalMilliseconds;
 
         /// <summary>Takes calls, and sends them as one batch.</summary>
         public void SendCalls(List<Call> calls)
@@ -81,17 +90,37 @@ namespace Meridian.Internal
         public void Close(List<Call> unsent)
         {
             Home.Close();
+            _renewalLink?.Dispose();
             foreach (Connection former in _formerConnections.Keys) former.Dispose();
             foreach (SessionKeeper session in Sessions.ToList()) session.HandleClientClose();
             unsent.ForEach(_table.AddCall);
             FailCalls(V1.Code.Unavailable, Mailbox.ClosedMessage, _ => true);
         }
 
+        /// <summary>Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.</summary>
+        public void TryNextNode(double minAge) => Home.TryNextNode(minAge, HasLargeTransfer(Clock.Now));
+
+        public bool TakeRenewalLink(Connection dialed)
+        {
+            if (!HasLargeTransfer(Clock.Now)) return false;
+            _renewalLink?.Dispose();
+            (_renewalLink, dialed.Listener) = (dialed, this);
+            foreach (Call call in _table.Calls.Where(call => call.IsRenewal && call.State == CallState.Sent)) _table.QueueCall(call);
+            SendBatch(Clock.Now);
+            return true;
+        }
+
         public void HandleWritable(Connection source) => SendBatch(Clock.Now);
 
         public void HandlePartialFrame(Connection source)
         {
-            if (source != Home.Connection) source.ExpectFrame(_options.FailoverTimeout.TotalMilliseconds);
+            if (source == Home.Connection) _partialFrameTime = Clock.Now;
+            if (_formerConnections.ContainsKey(source))
+            {
+                // It lasts while it makes progress.
+                _formerConnections[source] = Clock.Now + FormerConnectionFactor * FailoverTimeout;
+                source.ExpectFrame(FailoverTimeout);
+            }
             HandleFrame(source, null);
         }
 
@@ -126,7 +155,7 @@ namespace Meridian.Internal
         {
             double now = Clock.Now;
             _mailbox.SetConnectionStatus(Home.Connection?.Address, _dialError = null);
-            if (former != null) _formerConnections.Add(former, now + FormerConnectionFactor * _options.FailoverTimeout.TotalMilliseconds);
+            if (former != null) _formerConnections.Add(former, now + FormerConnectionFactor * FailoverTimeout);
             if (Home.Connection == null) return;
             // The old subscriptions go first, or the first batch would repeat them with older timestamps.
             foreach (SessionKeeper session in Sessions) session.CancelSubscribe();
@@ -190,8 +219,13 @@ namespace Meridian.Internal
             _mailbox.DeliverResult(call, result);
         }
 
+        private bool HasLargeTransfer(double now) => now < _partialFrameTime + MaxDownloadPause ||
+            _table.Calls.Any(call => call.State == CallState.Sent && call.Connection == Home.Connection && call.EncodedRequest.Length >= LargeRequestBytes);
+
         private void SendBatch(double now)
         {
+            if (_renewalLink != null && !HasLargeTransfer(now)) DropConnection(_renewalLink);
+            if (_renewalLink != null && _table.TakeBatch(_renewalLink, now, hasOnlyRenewals: true) is { Length: > 0 } renewals) _renewalLink.SendFrame(renewals);
             while (_table.HasQueuedCalls && Home.Connection is { } home && home.PollWritable())
             {
                 _retries.QueueRetriesForBatch(now);
@@ -215,6 +249,7 @@ namespace Meridian.Internal
             double now = Clock.Now;
             failed.Dispose();
             _formerConnections.Remove(failed);
+            if (failed == _renewalLink) _renewalLink = null;
             foreach (Call call in _table.ListCalls().Where(call => call.Connection == failed)) ResendCall(call, now);
             ArmTimer(now, now);
         }
@@ -240,7 +275,7 @@ namespace Meridian.Internal
             double now = Clock.Now, timerDelay = now - _maintenanceTime;
             if (now >= _expiryScanTime) ExpireCalls(now);
             CloseFormerConnections(now);
-            foreach (Connection former in _formerConnections.Keys) former.ExpectPingAnswer(_options.FailoverTimeout.TotalMilliseconds);
+            foreach (Connection former in _formerConnections.Keys) former.ExpectPingAnswer(FailoverTimeout);
             double nextTime = Math.Min(_expiryScanTime, _retries.QueueDueRetries(now));
             SendBatch(now);
             if (_table.Calls.Count > 0) ArmTimer(now, Math.Min(nextTime, Home.CheckNode(now, timerDelay)));

@@ -8,6 +8,9 @@ namespace Meridian.Internal
         /// <summary>The connection was replaced or lost. After a move, <paramref name="former"/> is the old one, which still owes responses.</summary>
         void HandleLinkChange(Connection? former);
 
+        /// <summary>A connection that TryNextNode has dialed replaces the home link, unless this takes it.</summary>
+        bool TakeRenewalLink(Connection dialed);
+
         /// <summary>A round of dials failed while there was no connection. Another follows.</summary>
         void HandleDialError(ConnectionException error);
     }
@@ -35,7 +38,7 @@ namespace Meridian.Internal
             _dialer = new Dialer(settings, FinishDialing);
             _prober = new Dialer(settings, (dialed, _) =>
             {
-                if (dialed != null) ReplaceConnection(dialed);
+                if (dialed != null && !listener.TakeRenewalLink(dialed)) ReplaceConnection(dialed);
             });
             _relocator = new Relocator(settings, book, dialed => SetConnection(dialed, Connection));
             StartDialing(book.ListAll());
@@ -66,11 +69,13 @@ namespace Meridian.Internal
             return nextTime;
         }
 
-        /// <summary>Moves the client to the next node that answers, unless its connection is younger than <paramref name="minAge"/>.</summary>
-        public void TryNextNode(double minAge)
+        /// <summary>Dials the next node that answers, and at last perhaps its own, unless the connection is younger than <paramref name="minAge"/>.</summary>
+        public void TryNextNode(double minAge, bool mayRepeatNode)
         {
-            if (Connection != null && !_dialer.IsRunning && !_prober.IsRunning && Clock.Now - _connectionTime >= minAge)
-                _prober.Start(_book.ListAfter(Connection.Address), Dialer.OutageStagger, isProbe: true);
+            if (Connection == null || _dialer.IsRunning || _prober.IsRunning || Clock.Now - _connectionTime < minAge) return;
+            List<string> addresses = _book.ListAfter(Connection.Address);
+            if (mayRepeatNode) addresses.Add(Connection.Address);
+            _prober.Start(addresses, Dialer.OutageStagger, isProbe: true);
         }
 
         /// <summary>Replaces a connection that has failed, preferring the other nodes.</summary>

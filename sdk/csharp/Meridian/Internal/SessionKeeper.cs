@@ -179,7 +179,7 @@ namespace Meridian.Internal
             {
                 // A node that reaches other shards, but not this session's, is never suspected. The shard may also have no majority,
                 // so the intervals between changes of the node double.
-                if ((_failedRenewalCount & (_failedRenewalCount - 1)) == 0) Engine.Home.TryNextNode(_renewalInterval / 2);
+                if ((_failedRenewalCount & (_failedRenewalCount - 1)) == 0) Engine.TryNextNode(_renewalInterval / 2);
                 SendRenewal();
             }
         }
