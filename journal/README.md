@@ -61,6 +61,9 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Stalls and background work](tail-latency.md)
 - [From 200,000 to 300,000 actions/s](tail-at-300000.md)
 - [Timing an action's stages](stages.md)
+- [The slow windows at 240,000 actions/s](slow-windows.md)
+- [Decoding a request in one pass](request-decoder.md)
+- [Hints, and reads that go first](hints.md)
 - [Runs of the first release on one machine](first-release-runs.md)
 - [Is one machine slower than with the first release?](one-machine-regression.md)
 - [Pacing entries, and the cost of each entry](batching.md)

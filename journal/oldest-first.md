@@ -27,19 +27,30 @@ Package `overload`, with two gateways.
 
 | Case | Before | After |
 |---|---|---|
-| A deficit of 10% for 8 s, with an eighth of the load on two connections: longest wait of those; of the others, s. Arrival order gives 0.9. | 8.6; 0.2 | 1.3; 1.3 |
-| A deficit of 25% for 2 s with Zipf rates: longest wait of the busiest; of the least delayed, s. Arrival order gives 0.67. | 2.2; 0.55 | 0.85; 0.81 |
-| Three times the capacity: calls a second of the two busiest connections, whose even share is 1,240 | 62 | 419 |
-| The same: requests that expired in the queue in 5 s | 374,735 | 31,987 |
-| Twenty connections flood the players' credential: p99 of the players' wait, ms | 46 | 49 |
+| A deficit of 10% for 8 s, with an eighth of the load on two connections: longest wait of those; of the others, s. Arrival order gives 0.9. | 8.6; 0.2 | 1.1; 1.0 |
+| A deficit of 25% for 2 s with Zipf rates: longest wait of the busiest; of the least delayed, s. Arrival order gives 0.67. | 2.2; 0.55 | 0.73; 0.69 |
+| Three times the capacity: calls a second of the two busiest connections, whose even share is 1,240 | 62 | 773 |
+| The same: requests that expired in the queue in 5 s | 374,735 | 25,127 |
+| Twenty connections flood the players' credential: p99 of the players' wait, ms | 46 | 73 |
 
-What failed on the way, all in that last case:
+What failed on the way, mostly in that last case:
 
 | Variant | Result | Change |
 |---|---|---|
 | The half for age came on top of what old requests got by sharing | Players waited 1.3 s | It counts every request that has waited half as long as the oldest: 0.4 s |
 | Any request that had to queue was refused while the credential's queue was long | 19,364 refusals of players, who would have waited for 50 ms | Its own lane must be slow: none, and 49 ms |
 | Only a lane that is slow now counts | At three times the capacity, light connections emptied their lanes and were never refused, so the busiest got 130 calls a second | A lane's last wait counts for a while: 419. The variant of the first row gave them 1,374. |
+| Half as long as the oldest counts as old | 419 calls a second, and 49 ms for the players | Three quarters: 773 and 73 ms. Seven eighths gave 993 and 178 ms. |
+
+## Real processes
+
+`overload --scale 0.25 --rate 85000 --duration 30s`, without the checker, on 6 cores of an idle guest. Those cores had committed 85,000/s of `peak` with a worst window of 67 ms, and 70,000/s with 54 ms. Offered 255,000/s for 15 s,
+they committed about 90,000/s, which I derived from the run's total. The p99 was 30 ms in the first whole second afterwards. In a checked run at 105,000/s on 4 busy cores, 69,708/s committed. Of the 287,843 other actions,
+all but 26 ended with code 201, and those with code 204.
+
+**A refused call still loses its place.** With `peak`'s timeout of 60 s, a deficit that lasts beyond the wait of 2.5 s sends calls back to their clients, and the unlucky ones are refused again. With 300,000/s offered and 222,000/s committed
+for 24 s, the slowest 1% took 26 s, and the bots counted 133,427 calls as unanswered. The busiest bots probably reached their bound on pending calls. That run had the share of one half in the last row above. A retry would have to carry its age,
+which the protocol does not have, and a client could lie about it.
 
 ## The backlog of an outage
 

@@ -1,6 +1,6 @@
 # One consensus round for two shards
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it. [Hints and the order of reads](hints.md) are on main now.
 
 **Problem.** With [routing](routing.md), a call on two shards took 4.3 round trips: half a trip from the client, the coordinator's round, half a trip to the second shard, its round,
 and a whole trip back. `get_item` and `list_orders` took as many, and the read of a trade's parties 5.4.

@@ -1,6 +1,6 @@
 # The longest wait after an outage
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it. [Most of its order](oldest-first.md#the-backlog-of-an-outage) is on main now.
 
 ## Problem
 

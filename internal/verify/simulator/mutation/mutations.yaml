@@ -709,6 +709,21 @@
   file: internal/storage/history/request_lookup.go
   original: " || listed.objects.firstAddress < v.firstLocalAddress"
   mutated: ""
+- name: pass-a-read-of-another-shard
+  test: TestTransactionPassesOnlyAReadThatItsOwnShardDecides
+  file: internal/ledger/shard/passed_reads.go
+  original: "read.decidingShard == f.decidingShard && "
+  mutated: ""
+- name: trust-the-books-of-a-hint
+  test: TestListOrdersCorrectsAnOutdatedHint
+  file: internal/cluster/query/orders.go
+  original: "if !slices.EqualFunc("
+  mutated: "if false && !slices.EqualFunc("
+- name: serve-every-read-as-a-hint
+  test: TestOnlyAHintIsServedWithoutAMajority
+  file: internal/cluster/shardserver/proposer.go
+  original: "if header.IsHint {"
+  mutated: "if header.IsUnlogged() {"
 - name: drop-index-without-verification
   test: TestLocalIndexStaysUntilItsArchivedRunIsReadBackOrReplaced
   file: internal/storage/history/index_drop.go
