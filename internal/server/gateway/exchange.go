@@ -70,7 +70,9 @@ type exchange struct {
 	isInputEnded        bool
 	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
 	isRouted bool
-	pushed   pushedOutput
+	// hasRoutingPermit is set once the stream holds one of routingPermits.
+	hasRoutingPermit bool
+	pushed           pushedOutput
 	// traceKeys holds the sampled actions whose responses are in output.
 	traceKeys []tracing.Key
 	admission admission.Connection
@@ -167,13 +169,6 @@ func (e *exchange) addPendingRequest(request pendingRequest) (token uint64) {
 func (e *exchange) refuseRequest(tag uint64, response []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.appendResponse(tag, response)
-}
-
-func (e *exchange) answerRoutes(tag uint64, response []byte) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isRouted = true
 	e.appendResponse(tag, response)
 }
 

@@ -77,7 +77,9 @@ type Options struct {
 	ProcessorCount int
 	// RecoveryTime is that of admission.Options.
 	RecoveryTime time.Duration
-	// GetBatchLimit returns the batches a second at which the node is busy. The default is ComputeBatchLimit(1).
+	// GetNodeCount returns the number of nodes that share the cluster's clients. The default is 1.
+	GetNodeCount func() int
+	// GetBatchLimit returns the batches a second at which the node is busy. Only tests set it.
 	GetBatchLimit func() float64
 	// MinLinger is the least time that a response waits for the rest of its batch. Only tests set it.
 	MinLinger time.Duration
@@ -98,6 +100,7 @@ type Gateway struct {
 
 	tokenlessConnections  handshakes.Limiter
 	sharedPublicCallCount atomic.Int64
+	routingPermits        routingPermits
 
 	grpcServer *grpc.Server
 	// methodRoles holds the role that each gRPC method requires, by full method name.
@@ -125,8 +128,11 @@ func New(options Options) *Gateway {
 	if options.GetSlotMap == nil {
 		options.GetSlotMap = func() *command.SlotMap { return command.NewSlotMap(1) }
 	}
+	if options.GetNodeCount == nil {
+		options.GetNodeCount = func() int { return 1 }
+	}
 	if options.GetBatchLimit == nil {
-		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
+		options.GetBatchLimit = func() float64 { return computeBatchLimit(options.GetNodeCount()) }
 	}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancelCause(context.Background())

@@ -29,8 +29,8 @@ const (
 	resumeInterval = 500 * time.Millisecond
 )
 
-// ComputeBatchLimit returns the batches a second at which a node of a cluster of nodeCount is busy.
-func ComputeBatchLimit(nodeCount int) float64 {
+// computeBatchLimit returns the batches a second at which a node of a cluster of nodeCount is busy.
+func computeBatchLimit(nodeCount int) float64 {
 	return float64(min(maxBatchesPerProcessor*runtime.GOMAXPROCS(0), maxClusterBatchRate/min(max(nodeCount, 1), maxRoutedNodeCount)))
 }
 

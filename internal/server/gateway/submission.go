@@ -182,7 +182,7 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		return
 	}
 	if routes := request.GetGetRoutes(); routes != nil && s.gateway.options.GetRoutes != nil {
-		e.answerRoutes(request.Tag, s.gateway.options.GetRoutes(routes.KnownDigest))
+		e.answerRoutes(request.Tag, routes.KnownDigest)
 		return
 	}
 	if follow := request.GetFollowCluster(); follow != nil && s.gateway.options.Adviser != nil {

@@ -31,7 +31,7 @@ func (p *process) openGateway(config *tls.Config) {
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.getPeerSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
-		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
+		GetNodeCount: func() int { return len(p.core.Agent().State().Nodes) },
 	})
 	admin := &adminService{
 		queries: queries, agent: p.core.Agent(), authority: p.authority, clock: p.core.Clock(),
