@@ -123,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.start(ctx); err != nil {
 		return err
 	}
+	go p.archiver.MeasureGrowth(ctx, p.measureHistorySizes)
 	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
 	select {
 	case err := <-p.failures:

@@ -16,13 +16,11 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	usage.OutdatedCredentials = p.verifier.ListOutdatedCredentials(maxListedCredentialCount)
 	usage.ArchiveError = p.archiver.GetLastError()
-	historySizes := map[uint32]uint64{}
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
 		for shardID, server := range served.core.Servers() {
 			shardStats := server.Stats()
 			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
-			historySizes[uint32(shardID)] = server.EstimateHistoryBytes()
 			usage.ReadsTotal += shardStats.ReadCount
 			if shardStats.IsSealed {
 				usage.Sealed, usage.SealedShards = true, append(usage.SealedShards, uint32(shardID))
@@ -40,7 +38,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.CpuNsTotal = uint64(readCPUTime())
 	if disk, err := vfs.Default.GetDiskUsage(p.config.DataDirectory); err == nil {
 		usage.DiskAvailableBytes = disk.AvailBytes
-		usage.HistoryDaysLeft = float32(p.archiver.EstimateDaysLeft(p.runtime.MonotonicTime(), historySizes, disk.AvailBytes))
+		usage.HistoryDaysLeft = float32(p.archiver.EstimateDaysLeft(disk.AvailBytes))
 	}
 	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
 		var totalPageCount, residentPageCount uint64
@@ -57,4 +55,15 @@ func (p *process) newReportExtender() func(*meridianv1.NodeReport) {
 		meter.measureLoad(report)
 		report.Usage.AuthorityStep = p.authorityStore.storedStep.Load()
 	}
+}
+
+// measureHistorySizes returns the size of each replica's history, by shard.
+func (p *process) measureHistorySizes() map[uint32]uint64 {
+	sizes := map[uint32]uint64{}
+	if served := p.served.Load(); served != nil {
+		for shardID, server := range served.core.Servers() {
+			sizes[uint32(shardID)] = server.EstimateHistoryBytes()
+		}
+	}
+	return sizes
 }

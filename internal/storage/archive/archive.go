@@ -87,7 +87,7 @@ type Archiver struct {
 	// FailureCount counts the failed attempts to archive, and the failed reads for which a shard waited.
 	FailureCount atomic.Uint64
 	lastError    atomic.Value
-	growth       GrowthMeter
+	growth       growthMeter
 	isAdvancing  atomic.Bool
 }
 
@@ -95,15 +95,6 @@ type Archiver struct {
 func (a *Archiver) GetLastError() string {
 	message, _ := a.lastError.Load().(string)
 	return message
-}
-
-// EstimateDaysLeft is that of GrowthMeter, but returns 0 while a redundant archive takes the history.
-func (a *Archiver) EstimateDaysLeft(now time.Duration, sizes map[uint32]uint64, availableBytes uint64) float64 {
-	daysLeft := a.growth.EstimateDaysLeft(now, sizes, availableBytes)
-	if a.Archive != nil && a.Archive.IsRedundant && a.GetLastError() == "" {
-		return 0
-	}
-	return daysLeft
 }
 
 // Start returns an Archiver that runs until ctx ends.

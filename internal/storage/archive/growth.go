@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +17,24 @@ const (
 	day          = 24 * time.Hour
 )
 
-// GrowthMeter estimates when the history of a node's replicas fills its disk. The zero value is ready, and is safe for concurrent use.
-type GrowthMeter struct {
+// MeasureGrowth samples the sizes of the node's histories, by shard, until ctx ends.
+func (a *Archiver) MeasureGrowth(ctx context.Context, measureSizes func() map[uint32]uint64) {
+	for startTime := time.Now(); waitFor(ctx, pollInterval); {
+		a.growth.observeSizes(time.Since(startTime), measureSizes())
+	}
+}
+
+// EstimateDaysLeft returns the days in which the histories grow by availableBytes. It returns 0 if they do not grow, before
+// there are enough samples, and while a redundant archive takes them.
+func (a *Archiver) EstimateDaysLeft(availableBytes uint64) float64 {
+	if a.Archive != nil && a.Archive.IsRedundant && a.GetLastError() == "" {
+		return 0
+	}
+	return a.growth.estimateDaysLeft(availableBytes)
+}
+
+// growthMeter holds the growth of the last day. The zero value is ready, and is safe for concurrent use.
+type growthMeter struct {
 	mutex      sync.Mutex
 	sampleTime time.Duration
 	// sizes has the size of each replica's history at sampleTime, by shard.
@@ -27,9 +44,8 @@ type GrowthMeter struct {
 	bytesPerDay float64
 }
 
-// EstimateDaysLeft takes the sizes of the histories at the monotonic time now, by shard, and keeps that map. It returns the
-// days in which they grow by availableBytes, or 0 if they do not grow or it has too few samples.
-func (m *GrowthMeter) EstimateDaysLeft(now time.Duration, sizes map[uint32]uint64, availableBytes uint64) float64 {
+// observeSizes takes the sizes at the monotonic time now, and keeps that map.
+func (m *growthMeter) observeSizes(now time.Duration, sizes map[uint32]uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// A node that starts has no replica yet.
@@ -38,13 +54,18 @@ func (m *GrowthMeter) EstimateDaysLeft(now time.Duration, sizes map[uint32]uint6
 	} else if now-m.sampleTime >= growthSampleInterval {
 		m.addSample(now, sizes)
 	}
+}
+
+func (m *growthMeter) estimateDaysLeft(availableBytes uint64) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.bytesPerDay == 0 {
 		return 0
 	}
 	return float64(max(availableBytes, 1)) / m.bytesPerDay
 }
 
-func (m *GrowthMeter) addSample(now time.Duration, sizes map[uint32]uint64) {
+func (m *growthMeter) addSample(now time.Duration, sizes map[uint32]uint64) {
 	var addedBytes uint64
 	for shard, sizeBytes := range sizes {
 		// The size of a new replica is not growth.

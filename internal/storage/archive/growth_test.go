@@ -3,26 +3,26 @@ package archive
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 func TestDaysLeftFollowTheLastDayAndIgnoreBurstsAndNewReplicas(t *testing.T) {
 	const bytesPerMinute, availableBytes = 1000, 30 * 24 * 60 * 1000
-	var meter GrowthMeter
+	var meter growthMeter
 	var now time.Duration
 	var sizeBytes, newReplicaBytes uint64
 	expectDaysLeft := func(minuteCount int, addedBytes uint64, expected float64) {
 		t.Helper()
-		var actual float64
 		for range minuteCount {
 			now, sizeBytes = now+time.Minute, sizeBytes+addedBytes
 			sizes := map[uint32]uint64{1: sizeBytes}
 			if newReplicaBytes > 0 {
 				sizes[2] = newReplicaBytes
 			}
-			actual = meter.EstimateDaysLeft(now, sizes, availableBytes)
+			meter.observeSizes(now, sizes)
 		}
-		if math.Abs(actual-expected) > 0.01 {
+		if actual := meter.estimateDaysLeft(availableBytes); math.Abs(actual-expected) > 0.01 {
 			t.Fatalf("%.2f days are left after %v, expected %.2f", actual, now, expected)
 		}
 	}
@@ -34,12 +34,18 @@ func TestDaysLeftFollowTheLastDayAndIgnoreBurstsAndNewReplicas(t *testing.T) {
 }
 
 func TestDaysLeftAreKnownTwoMinutesAfterTheFirstReplicaOpens(t *testing.T) {
-	var meter GrowthMeter
-	daysLeft := meter.EstimateDaysLeft(0, map[uint32]uint64{}, 1)
-	for second := range uint64(121) {
-		daysLeft = meter.EstimateDaysLeft(time.Duration(second+1)*time.Second, map[uint32]uint64{1: second}, 24*60*60)
-	}
-	if daysLeft != 1 {
-		t.Errorf("%v days are left, expected 1", daysLeft)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const openDelay, secondsPerDay = 5 * time.Second, 24 * 60 * 60
+		archiver, startTime := &Archiver{}, time.Now()
+		go archiver.MeasureGrowth(t.Context(), func() map[uint32]uint64 {
+			if age := time.Since(startTime); age >= openDelay {
+				return map[uint32]uint64{1: uint64(age / time.Second)}
+			}
+			return nil
+		})
+		time.Sleep(openDelay + 2*time.Minute + time.Second)
+		if daysLeft := archiver.EstimateDaysLeft(secondsPerDay); daysLeft != 1 {
+			t.Errorf("%v days are left at a byte a second, expected 1", daysLeft)
+		}
+	})
 }
