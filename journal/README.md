@@ -123,6 +123,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## Operations
 
+- [The state at one cut](state-export.md)
 - [Placement by load](placement-by-load.md)
 - [Sites](sites.md)
 - [Rotating the authority](authority-rotation.md)
