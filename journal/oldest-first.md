@@ -46,7 +46,7 @@ What failed on the way, mostly in that last case:
 
 `overload --scale 0.25 --rate 85000 --duration 30s`, without the checker, on 6 cores of an idle guest. Those cores had committed 85,000/s of `peak` with a worst window of 67 ms, and 70,000/s with 54 ms. Offered 255,000/s for 15 s,
 they committed about 90,000/s, which I derived from the run's total. The p99 was 30 ms in the first whole second afterwards. In a checked run at 105,000/s on 4 busy cores, 69,708/s committed. Of the 287,843 other actions,
-all but 26 ended with code 201, and those with code 204.
+all but 26 ended with code 201, and those with code 203.
 
 **A refused call still loses its place.** With `peak`'s timeout of 60 s, a deficit that lasts beyond the wait of 2.5 s sends calls back to their clients, and the unlucky ones are refused again. With 300,000/s offered and 222,000/s committed
 for 24 s, the slowest 1% took 26 s, and the bots counted 133,427 calls as unanswered. The busiest bots probably reached their bound on pending calls. That run had the share of one half in the last row above. A retry would have to carry its age,

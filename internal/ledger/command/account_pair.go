@@ -9,5 +9,8 @@ func PeekOtherAccount(encoded []byte) uint64 {
 	if header.LegCount != 2 || header.UsesBook {
 		return 0
 	}
-	return readLeg(&reader, header.Actor).Account ^ readLeg(&reader, header.Actor).Account ^ header.Actor
+	if first := readLeg(&reader, header.Actor).Account; first != header.Actor {
+		return first
+	}
+	return readLeg(&reader, header.Actor).Account
 }
