@@ -49,8 +49,11 @@ they committed about 90,000/s, which I derived from the run's total. The p99 was
 all but 26 ended with code 201, and those with code 203.
 
 **A refused call still loses its place.** With `peak`'s timeout of 60 s, a deficit that lasts beyond the wait of 2.5 s sends calls back to their clients, and the unlucky ones are refused again. With 300,000/s offered and 222,000/s committed
-for 24 s, the slowest 1% took 26 s, and the bots counted 133,427 calls as unanswered. The busiest bots probably reached their bound on pending calls. That run had the share of one half in the last row above. A retry would have to carry its age,
-which the protocol does not have, and a client could lie about it.
+for 24 s, the slowest 1% took 26 s, and the bots counted 133,427 calls as unanswered. The busiest bots probably reached their bound on pending calls. That run had the share of one half in the last row above. In the simulation, a deficit of 25% for 24 s
+leaves the busiest connections 13.5 s of their calls behind and the lightest 1.3 s, where arrival order would leave each 6 s. The longest wait is 27 s instead of 8.
+
+A longer wait in the node is no remedy, because a credential's share of the queue's memory holds about 150,000 requests. A retry would have to carry its age, and the node refuse the youngest. That was not built: every call
+would then need two attempts, and in a lasting overload all would be served just before their timeouts.
 
 ## The backlog of an outage
 
