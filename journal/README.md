@@ -105,6 +105,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 - [Replication: one log and one loop for all groups](replication.md)
 - [Storage: rows, history and its indexes](storage.md)
+- [History on disks of a fixed size](archived-indexes.md)
+- [Request IDs at any age](request-id-lookups.md)
 - [Account storage](account-storage.md)
 - [A cursor for provenance](provenance.md)
 - [One lifecycle for a replica](replica-lifecycle.md)

@@ -37,7 +37,7 @@ and its restore needs the archive. The replay of a continuous backup ignores the
 
 ## Toward one manifest of all archived history
 
-The digests are still in a receipt file for each segment. They belong in this manifest, proposed in the same way, with the index runs. Local files are then a cache of what it lists.
+The digests are still in a receipt file for each segment. They belong in this manifest, proposed in the same way, with the index runs. Local files are then a cache of what it lists. [archived-indexes.md](archived-indexes.md) describes how that was built.
 
 ## Evidence
 

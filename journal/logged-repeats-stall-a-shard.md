@@ -24,5 +24,5 @@ Three nodes, one run each on a busy machine:
 **Cost.** Two map lookups on the apply queue for each lookup of a request. Not measured.
 
 **Tests.** `TestRepeatedOpenSessionIsAnsweredWithoutALogEntry` and `TestRepeatedFreezeIsAnsweredWithoutALogEntry` fail without the fix. `TestRepeatStateAnswersOnlyAConfirmedFreeze` and
-`TestRepeatStateAnswersOnlyAConfirmedOpenSession` compare the answers with those of the execution. `TestKnownIssueActionUnderTheIDOfASessionReadsItsRecordOnTheApplyQueue` shows what remains.
+`TestRepeatStateAnswersOnlyAConfirmedOpenSession` compare the answers with those of the execution. [Logged lookups](request-id-lookups.md) later removed what remained.
 `TestReplayReadsOldResultsFromTheArchive` and `TestRestoreRepeatsFailedReadsOfTheArchive` used a logged repeat of a freeze to make a restore read the archive. They now use such an action, with the same checks.

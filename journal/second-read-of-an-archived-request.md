@@ -8,7 +8,7 @@ It was a known issue, left by [the fix for logged repeats](logged-repeats-stall-
 With 100 ms for each read and 100 such actions from 8 connections, the longest new mint took 0.16 s instead of 1.05 s (three nodes, one run each on a busy machine).
 
 **What remains.** A replica that executes the entry itself, in a replay or without its delta, still reads the archive. So does the leader for a record above 64 KiB, or one that another has displaced.
-Logging the lookup's records with the action would cover those, but changes the entry format, and was not tried. `TestKnownIssueActionUnderTheIDOfASessionReadsItsRecordOnTheApplyQueue` stays.
+Logging the lookup's records with the action would cover those, but changes the entry format, and was not tried then. [Cluster version 5 does that](request-id-lookups.md).
 
 **Cost.** 256 records, at most 16 MiB, on a node.
 

@@ -35,7 +35,7 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
 		}
 		if daysLeft := node.Usage.GetHistoryDaysLeft(); daysLeft > 0 && daysLeft < minHistoryDaysLeft {
-			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d within %.0f days: "+
+			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d within %.0f day(s): "+
 				"give all nodes a working --archive with --archive-redundant, or add disks or nodes", node.Id, math.Ceil(float64(daysLeft))))
 		}
 	}
