@@ -109,21 +109,18 @@ func (r *run) watchNodes(ctx context.Context) {
 	}
 }
 
-// profileNode saves profiles of the CPU and of the allocations in the middle of the run, and then one of the heap.
-// A node that a fault interrupts has none, which is no reason to end the run.
+// profileNode saves a CPU profile of the middle of the run, between two heap profiles. Each of those forces a collection, without which
+// it would describe the import. A node that a fault interrupts has none, which is no reason to end the run.
 func (r *run) profileNode(ctx context.Context, node *localcluster.Node) {
 	length := max(time.Second, min(maxProfileTime, r.Workload.Duration*3/4)).Truncate(time.Second)
 	if r.sleepUntil(ctx, (r.Workload.Duration-length)/2) != nil {
 		return
 	}
 	url, path := "http://"+node.ProfileAddress+"/debug/pprof/", filepath.Join(r.ProfileDirectory, node.Name)
-	allocationsResult := make(chan error, 1)
-	go func() {
-		allocationsResult <- downloadFile(ctx, fmt.Sprintf("%sallocs?seconds=%.0f", url, length.Seconds()), path+".allocs.pprof")
-	}()
 	err := errors.Join(
+		downloadFile(ctx, url+"heap?gc=1", path+".base.pprof"),
 		downloadFile(ctx, fmt.Sprintf("%sprofile?seconds=%.0f", url, length.Seconds()), path+".cpu.pprof"),
-		<-allocationsResult, downloadFile(ctx, url+"heap", path+".heap.pprof"))
+		downloadFile(ctx, url+"heap?gc=1", path+".heap.pprof"))
 	if err != nil {
 		r.logf("No profile of %s: %v", node.Name, err)
 	}
