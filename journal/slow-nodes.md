@@ -68,7 +68,8 @@ The shards of a paused node had new leaders after 280 ms, but its clients waited
 The cost is that a pause of 200 to 400 ms now makes that node's clients dial another. The timeouts after repeated suspicions and after an outage keep their lengths.
 
 The full `machine-loss` then had longest waits of 3.7 s for the pause and 2.3 s for the cut, in very few calls. Its first fault makes clients return to the restarted node over the next seconds. One that did so
-just after the next fault left its calls on the old link, which was not pinged. It is now.
+just after the next fault left its calls on the old link, which was not pinged. We inferred that from the code, and a test reproduces it. With pings on that link,
+a kill and then a pause 14 s later had a longest wait of 390 ms, in one run at scale 0.25 on the busy machine.
 
 ## Hedged calls
 
