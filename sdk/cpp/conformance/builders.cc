@@ -64,6 +64,10 @@ Message build_requests() {
   v1::PlaceOrder order;
   order.set_price(-1);
   order.set_side(v1::SIDE_SELL);
+  v1::CancelOrders cancellation;
+  cancellation.set_commodity(1);
+  cancellation.add_order_ids(2);
+  cancellation.add_order_ids(3);
   v1::AmendOrder amendment;
   amendment.set_price(2);
   v1::BookQuery book;
@@ -79,7 +83,7 @@ Message build_requests() {
       {"return", encode_proto(make_return(actor, {1, 2}))},
       {"release", encode_proto(make_release(actor))},
       {"place_order", encode_proto(make_place_order(actor, order))},
-      {"cancel_orders", encode_proto(make_cancel_orders(actor, 1, {2, 3}))},
+      {"cancel_orders", encode_proto(make_cancel_orders(actor, cancellation))},
       {"amend_order", encode_proto(make_amend_order(actor, amendment))},
       {"read_account", encode_proto(make_read(query))},
       {"read_book", encode_proto(make_read(book, {query}))},

@@ -49,11 +49,9 @@ v1::Request make_place_order(Party actor, v1::PlaceOrder order) {
   return request;
 }
 
-v1::Request make_cancel_orders(Party actor, std::uint32_t commodity, const std::vector<std::uint64_t>& order_ids) {
+v1::Request make_cancel_orders(Party actor, v1::CancelOrders cancellation) {
   v1::Request request = make_action(actor);
-  v1::CancelOrders& body = *request.mutable_action()->mutable_cancel_orders();
-  body.set_commodity(commodity);
-  body.mutable_order_ids()->Add(order_ids.begin(), order_ids.end());
+  *request.mutable_action()->mutable_cancel_orders() = std::move(cancellation);
   return request;
 }
 

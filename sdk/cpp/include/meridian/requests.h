@@ -41,7 +41,7 @@ v1::Request make_return(Party actor, const std::vector<std::uint64_t>& item_ids)
 v1::Request make_release(Party actor);
 
 v1::Request make_place_order(Party actor, v1::PlaceOrder order);
-v1::Request make_cancel_orders(Party actor, std::uint32_t commodity, const std::vector<std::uint64_t>& order_ids);
+v1::Request make_cancel_orders(Party actor, v1::CancelOrders cancellation);
 v1::Request make_amend_order(Party actor, v1::AmendOrder amendment);
 
 // These read one account, and accounts with a book at one instant.
