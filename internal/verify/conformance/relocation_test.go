@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -26,12 +27,11 @@ func (c *scriptedCluster) commitOn(d *driver, node *scriptedNode) {
 	call.expectCommit()
 }
 
-// connectToSeed returns a driver whose credentials have only the first node, and that has the advice of that node.
+// connectToSeed returns a driver whose credentials have only the first node, and that has the advice of that node. Each node names itself first.
 func (c *scriptedCluster) connectToSeed(tested sdk, options clientOptions) *driver {
 	c.t.Helper()
-	advice := &meridianv1.NodeAdvice{Addresses: c.credentials.Addresses, MoveWithinMs: 100}
-	for _, node := range c.nodes {
-		node.setAdvice(advice)
+	for index, node := range c.nodes {
+		node.setAdvice(&meridianv1.NodeAdvice{Addresses: slices.Concat(c.credentials.Addresses[index:], c.credentials.Addresses[:index]), MoveWithinMs: 100})
 	}
 	c.credentials.Addresses = c.credentials.Addresses[:1]
 	options.CredentialsPath, options.FailoverTimeoutMs = saveCredentials(c.t, c.credentials), cmp.Or(options.FailoverTimeoutMs, longTimeoutMs)
@@ -50,9 +50,7 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 			c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address}, ShouldLeave: true, MoveWithinMs: 100})
 		},
 		"better node": func(c *scriptedCluster, _ *attempt) {
-			advice := &meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100}
-			c.nodes[1].setAdvice(advice)
-			c.nodes[0].setAdvice(advice)
+			c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,6 +103,7 @@ func TestClientStaysUnlessTheAdvisedNodeNamesItself(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 2)
 		d := c.connectToSeed(tested, clientOptions{})
+		c.nodes[1].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[0].address, c.nodes[1].address}, MoveWithinMs: 100})
 		c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
 		waitUntil(t, "a closed connection to the advised node", func() bool { return c.nodes[1].closedCount.Load() > 0 })
 		if c.commitOn(d, c.nodes[0]); len(c.nodes[1].listFollowers()) == 0 {

@@ -3,6 +3,7 @@ using System.Collections.Generic;
 using System.Diagnostics;
 using System.IO;
 using System.Linq;
+using System.Reflection;
 using System.Threading;
 using System.Threading.Tasks;
 using Meridian.Protobuf;
@@ -26,6 +27,7 @@ namespace Meridian.Conformance
             TestHandlersRunOnTheCallersThreadWhileOthersSubmit();
             TestHandlersOutlastAnException();
             TestGapReplacesNotificationsBeyondTheLimit();
+            TestDisposeEndsTheThreadsOfAHandshake();
         }
 
         private static void ExpectEqual<T>(T actual, T expected)
@@ -121,6 +123,19 @@ namespace Meridian.Conformance
             client.Dispose();
             ExpectEqual(ExpectException<CallException>(() => client.RunHandlers()).Result.Outcome, Outcome.Unknown);
             ExpectEqual((client.RunHandlers(TimeSpan.Zero), client.RunHandlers()), (1, 2));
+        }
+
+        private void TestDisposeEndsTheThreadsOfAHandshake()
+        {
+            for (int delayMs = 0; delayMs < 20; delayMs++)
+            {
+                var client = new Client(LoadCredentials("service"));
+                Thread.Sleep(delayMs);
+                client.Dispose();
+                object loop = typeof(Client).GetProperty("Loop", BindingFlags.Instance | BindingFlags.NonPublic).GetValue(client);
+                var workers = (List<Thread>)loop.GetType().GetField("_workers", BindingFlags.Instance | BindingFlags.NonPublic).GetValue(loop);
+                ExpectEqual(workers.Count(worker => worker.IsAlive), 0);
+            }
         }
 
         private void TestGapReplacesNotificationsBeyondTheLimit()

@@ -19,26 +19,32 @@ namespace Meridian.Conformance
 
         private static void Main(string[] arguments)
         {
-            if (arguments.FirstOrDefault() == "--test")
-            {
-                new ClientTests(arguments[1], ulong.Parse(arguments[2], null)).RunTests();
-                return;
-            }
+            if (arguments.FirstOrDefault() == "--test") new ClientTests(arguments[1], ulong.Parse(arguments[2], null)).RunTests();
+            else RunCommands();
+            // Mono 6.8 can hang on a return from Main just after any use of the thread pool (journal/engine-sdks.md).
+            Environment.Exit(0);
+        }
+
+        private static void RunCommands()
+        {
             using var commands = new BlockingCollection<Line>();
-            new Thread(() =>
+            var reader = new Thread(() =>
             {
                 using var input = new StreamReader(Console.OpenStandardInput());
                 while (input.ReadLine() is { } text) commands.Add(Line.Parse(text));
                 commands.CompleteAdding();
-            }).Start();
-            var driver = new Driver();
+            });
+            reader.Start();
+            (var driver, var answers) = (new Driver(), new List<Task>());
             while (!commands.IsCompleted)
             {
                 bool hasCommand = commands.TryTake(out Line command, 2);
                 driver._client?.RunHandlers();
-                if (hasCommand) _ = driver.AnswerCommandAsync(command);
+                if (hasCommand) answers.Add(driver.AnswerCommandAsync(command));
             }
             driver._client?.Dispose();
+            Task.WaitAll(answers.ToArray());
+            reader.Join();
         }
 
         private static Line DescribeResult(Result result, bool omitsRequest = false) => new()
@@ -60,7 +66,7 @@ namespace Meridian.Conformance
             {
                 new Line { error = error.Message }.Write(command.id);
             }
-            catch (Exception error) when (error is not ThreadAbortException) // Mono aborts the pool's threads when Main returns.
+            catch (Exception error)
             {
                 Environment.FailFast(error.ToString());
             }

@@ -76,7 +76,7 @@ namespace Meridian
         /// <exception cref="CallException">The session did not open, or that is unknown.</exception>
         public Task<Session> OpenSessionAsync(SessionOptions options) => _opener.OpenSessionAsync(options.CopyIfValid());
 
-        /// <summary>Ends the connections and the renewal of sessions. Each pending call gets an unknown outcome, for a last <see cref="RunHandlers()"/>.</summary>
+        /// <summary>Ends the connections and the renewal of sessions, and waits for the client's threads. Each pending call gets an unknown outcome, for a last <see cref="RunHandlers()"/>.</summary>
         public void Dispose()
         {
             if (Mailbox.Close()) Loop.Stop(() => Engine.Close(Mailbox.TakeSubmittedCalls()));

@@ -34,7 +34,10 @@ internal sealed class GameServer
         }).GetAwaiter().GetResult();
     }
 
-    private static int Main(string[] arguments)
+    // Mono 6.8 can hang on a return from Main just after any use of the thread pool.
+    private static void Main(string[] arguments) => Environment.Exit(RunServer(arguments));
+
+    private static int RunServer(string[] arguments)
     {
         try
         {

@@ -140,7 +140,7 @@ namespace Meridian.Internal
             if (!_isClosed) callback();
         });
 
-        private void StartThread(string name, Action body) => new Thread(() =>
+        private void StartThread(string name, Action body) => _loop.StartWorker(name, () =>
         {
             try
             {
@@ -150,8 +150,7 @@ namespace Meridian.Internal
             {
                 Post(() => Fail(error as ConnectionException ?? new ConnectionException(error.GetBaseException().Message)));
             }
-        })
-        { IsBackground = true, Name = name }.Start();
+        });
 
         // Each dial starts at a random IP address of a host name, so a node that does not serve cannot block the others.
         private Socket ConnectSocket()

@@ -33,7 +33,11 @@ namespace Meridian.Internal
     /// <summary>Runs the logic of one client on one thread, which never waits for a socket.</summary>
     internal sealed class EventLoop
     {
+        // Nothing interrupts the resolution of a host name, so Stop waits only this long for a worker.
+        private const int WorkerExitTimeout = 5000;
+
         private readonly object _mutex = new();
+        private readonly List<Thread> _workers = new();
         private readonly HashSet<Timer> _runningTimers = new();
         private readonly Thread _thread;
         private List<Action> _posted = new(), _taken = new();
@@ -55,7 +59,22 @@ namespace Meridian.Internal
             }
         }
 
-        /// <summary>Waits for the posted callbacks, and then for <paramref name="lastCallback"/>.</summary>
+        /// <summary>Starts a thread that may block. Any thread may call it.</summary>
+        public void StartWorker(string name, ThreadStart body)
+        {
+            var worker = new Thread(body) { IsBackground = true, Name = name };
+            lock (_workers)
+            {
+                _workers.RemoveAll(started => !started.IsAlive);
+                _workers.Add(worker);
+                worker.Start();
+            }
+        }
+
+        /// <summary>
+        /// Waits for the posted callbacks, for <paramref name="lastCallback"/>, which must end the workers, and for those.
+        /// Mono can hang or abort if the process exits while a thread is in a TLS handshake.
+        /// </summary>
         public void Stop(Action lastCallback)
         {
             lock (_mutex)
@@ -64,6 +83,11 @@ namespace Meridian.Internal
                 _isStopped = true;
             }
             _thread.Join();
+            Thread? running;
+            do
+            {
+                lock (_workers) running = _workers.Find(worker => worker.IsAlive);
+            } while (running?.Join(WorkerExitTimeout) == true);
         }
 
         private void RunCallbacks()
