@@ -69,7 +69,7 @@ The cost is that a pause of 200 to 400 ms now makes that node's clients dial ano
 
 The full `machine-loss` then had longest waits of 3.7 s for the pause and 2.3 s for the cut, in very few calls. Its first fault makes clients return to the restarted node over the next seconds. One that did so
 just after the next fault left its calls on the old link, which was not pinged. We inferred that from the code, and a test reproduces it. With pings on that link,
-a kill and then a pause 14 s later had a longest wait of 390 ms, in one run at scale 0.25 on the busy machine.
+a kill and then a pause 14 s later had a longest wait of 390 ms, and with a cut instead 349 ms, in one run each at scale 0.25 on the busy machine. The full workload was not run again.
 
 ## Hedged calls
 
@@ -95,3 +95,6 @@ load to it, which we did not measure. The first version moved a call instead of 
 | And a client's window of a quarter of its backlog instead of a sixteenth, and 32 ms of delay for deferred requests instead of 16 | 0.7 | 3.3 | 3.6 | 3.6 |
 
 The second gains little and raises the p99 of new calls from 49 to 86 ms, so it was not kept. As in [the backlog's entry](outage-backlog.md), the bottleneck is the spare capacity.
+
+Later, deferred requests came to share the ordinary limit in a node's first minute. At scale 0.25 on the busy machine, the backlog of a 10 s outage then took 1.8 s instead of 2.9 s, in one run each. In the later run, the p99
+was 80 to 280 ms from 3 s after the return until the end. We do not know whether that was the machine's load or the earlier return of the leaders.
