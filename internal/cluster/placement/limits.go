@@ -23,8 +23,8 @@ const (
 
 const (
 	// minSplitBusyFraction is the use of its core from which a shard is split. One with a hot slot gains less, and waits longer.
-	minSplitBusyFraction    = 0.6
-	minHotSplitBusyFraction = 0.75
+	minSplitBusyFraction    = 0.75
+	minHotSplitBusyFraction = 0.85
 	// maxCommandSeconds bounds the time that a command counts for. A shard that takes longer waits for a CPU or a disk,
 	// and so would both of its halves.
 	maxCommandSeconds = 50e-6
@@ -33,6 +33,8 @@ const (
 	minIdleFraction = 0.25
 	// minUtilizationGap is how much less busy another node must be before a shard is split in order to move half of it there.
 	minUtilizationGap = 0.2
+	// While there are fewer shards than nodes to lead them, one with maxLeaderShare times a node's share of the load is split.
+	maxLeaderShare = 1.3
 	// hotSlotShare is the part of a shard's load from which a slot gets a shard of its own.
 	hotSlotShare = 0.5
 	// minSplitShare is the part of the load that the smaller half of a split must have.

@@ -84,6 +84,14 @@ func TestTwiceTheNodesCarryNearlyTwiceTheLoadWhateverTheShardCount(t *testing.T)
 	}
 }
 
+func TestSaturatedClusterSplitsOnlyUntilEachNodeLeads(t *testing.T) {
+	m := newModel(t, listRacks(6, 3), 1, 3, 3)
+	m.uniformRate = 1_000_000
+	if m.settle(50); len(m.shards) != 6 || slices.Max(m.computeDemands()) > 1.01*slices.Min(m.computeDemands()) {
+		t.Fatalf("%d shards and the demands %.2f, expected 6 and equal ones", len(m.shards), m.computeDemands())
+	}
+}
+
 func TestSaturatedNodesThatCountAsSlowStillGiveUpHalfAShard(t *testing.T) {
 	m := newModel(t, listRacks(3, 3), 1, 1, 3)
 	m.uniformRate = 150_000
@@ -98,7 +106,7 @@ func TestSaturatedNodesThatCountAsSlowStillGiveUpHalfAShard(t *testing.T) {
 
 func TestBusyShardIsSplitAtItsMedianUntilNoPartIsBusy(t *testing.T) {
 	m := newModel(t, listRacks(3, 3), 16, 1, 3)
-	m.uniformRate = 300_000
+	m.uniformRate = 400_000
 	if m.settle(50); len(m.shards) != 8 || m.findShard(0).lastSlot != slotCount/8-1 {
 		t.Fatalf("%d shards, of which the first ends at slot %d; expected 8 equal ones", len(m.shards), m.findShard(0).lastSlot)
 	}

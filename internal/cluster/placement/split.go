@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -40,16 +41,21 @@ func (l *Load) getBusyFraction() float64 {
 	return min(l.BusyFraction, l.SustainedRate*maxCommandSeconds)
 }
 
-// planSplit splits the shard with the most load for which that helps. A cluster that is saturated everywhere has none.
+// planSplit splits the shard with the most load for which that helps. A cluster that is saturated everywhere has none, once each node can lead a shard.
 func (p *planner) planSplit() {
 	shards := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool { return !g.canSplit() })
 	slices.SortStableFunc(shards, func(a, b *group) int { return cmp.Compare(b.Load.SustainedRate, a.Load.SustainedRate) })
 	mayBalance := !replicaRole{p}.isMoving()
+	maxRate, leaderCount := p.findMaxShardRate()
 	for _, g := range shards {
 		point := g.Load.findSplitPoint()
 		reason := g.findCoreShortage()
 		if reason == "" && p.SplitRate > 0 && g.Load.SustainedRate >= p.SplitRate {
 			reason = fmt.Sprintf("it has %.0f commands a second, and the policy allows %.0f", g.Load.SustainedRate, p.SplitRate)
+		}
+		if _, isHot := g.Load.FindHotSlot(); reason == "" && g.Load.SustainedRate > maxRate && !isHot &&
+			slices.ContainsFunc(g.replicas, func(r replica) bool { return r.node.isBusy(minReplicaMoveUtilization) }) {
+			reason = fmt.Sprintf("its nodes are busy, and there are fewer shards than the %d nodes that could lead", leaderCount)
 		}
 		if reason == "" && mayBalance {
 			reason = cmp.Or(findImbalance(leaderRole{p}, g, point, g.replicas[:1]), findImbalance(replicaRole{p}, g, point, g.replicas))
@@ -64,6 +70,30 @@ func (p *planner) planSplit() {
 		p.decisions = append(p.decisions, Decision{Action: Split, Group: g.ID, FirstSlot: point.firstSlot, Description: description})
 		return
 	}
+}
+
+// findMaxShardRate returns the number of nodes that should lead, and the rate above which a shard is too large for each to lead one.
+// The rate is infinite once there are that many shards, which bounds these splits in a cluster that is saturated everywhere.
+func (p *planner) findMaxShardRate() (maxRate float64, leaderCount int) {
+	bestRank := math.MaxInt
+	for _, n := range p.candidates {
+		if n.siteRank < bestRank {
+			bestRank, leaderCount = n.siteRank, 0
+		}
+		if n.siteRank == bestRank {
+			leaderCount++
+		}
+	}
+	shardCount, totalRate := 0, 0.0
+	for _, g := range p.groups {
+		if !g.IsTopology {
+			shardCount, totalRate = shardCount+1, totalRate+g.Load.SustainedRate
+		}
+	}
+	if shardCount >= leaderCount {
+		return math.Inf(1), leaderCount
+	}
+	return maxLeaderShare * totalRate / float64(leaderCount), leaderCount
 }
 
 // canSplit accepts a node that is not healthy: a saturated one counts as slow beside idle ones, and needs the split most.

@@ -11,6 +11,7 @@ const (
 	recentLoadFraction    = 0.2
 	sustainedLoadFraction = 0.5
 	// coolDownFraction gives the time for which a shard is measured after a change, before it is moved or split for its load.
+	// It is also the time constant of the shard's busy fraction.
 	coolDownFraction = 0.3
 )
 
@@ -79,7 +80,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 			addSample(&load.CommandRate, measured.CommandRate, load.sampleCount, t.recentCount)
 			addSample(&load.ReadRate, measured.ReadRate, load.sampleCount, t.recentCount)
 			addSample(&load.SustainedRate, measured.CommandRate, load.sampleCount, t.sustainedCount)
-			addSample(&load.BusyFraction, measured.BusyFraction, load.sampleCount, t.sustainedCount)
+			addSample(&load.BusyFraction, measured.BusyFraction, load.sampleCount, t.coolDownCount)
 			load.Slots = convertSlotLoads(shard, measured.Slots)
 		}
 	}
