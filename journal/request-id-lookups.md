@@ -54,7 +54,7 @@ One shard on three nodes, which shared six cores with the load generator, on a m
 | Filters and logged lookups | 1 million | 307,000 | 220,000 | 251,000 | 82% |
 | | 8 million | 323,000 | 222,000 | 229,000 | 71% |
 | | 18 million | 322,000 | 192,000 | 184,000 | 57% |
-| With the two changes below, an hour of other changes later | 1 million | 249,000 | 274,000 | 289,000 | 116% |
+| With the two changes below, and others to the commit path | 1 million | 249,000 | 274,000 | 289,000 | 116% |
 | | 7 million | 247,000 | 259,000 | 264,000 | 107% |
 | | 18 million | 264,000 | 209,000 | 238,000 | 90% |
 

@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -49,5 +51,40 @@ func TestOldPageTakesFewRoundTripsWithAnEmptyCache(t *testing.T) {
 				t.Errorf("the page took %d round trips, expected at most %d", roundTripCount, maxRoundTripCount)
 			}
 		})
+	}
+}
+
+func TestPageHasItsLocalRecordsWhileTheArchiveIsDown(t *testing.T) {
+	store := newMemoryStore()
+	replicas := newReplicaSet(t, store, 16<<10)
+	f := replicas[0]
+	replicas.grow(5, 400)
+	partialCount := 0
+	for _, sample := range f.records[len(f.records)-20:] {
+		replicas.restart(f)
+		view := f.log.NewView()
+		selection := Selection{Index: IndexAccount, Key: sample.Actor, Before: MaxPosition, Limit: math.MaxInt, MayEndEarly: true, Accept: acceptAll}
+		store.isDown = true
+		local, err := view.List(selection)
+		if err == nil {
+			partialCount, selection.Before = partialCount+1, *local.Next
+			_, err = view.List(selection)
+		}
+		if !errors.Is(err, ErrArchiveUnavailable) {
+			t.Fatalf("a page without a local record returned %v, expected ErrArchiveUnavailable", err)
+		}
+		store.isDown = false
+		rest, err := view.List(selection)
+		requireNoError(t, err)
+		if selection.Before == MaxPosition {
+			local.Entries = nil
+		}
+		assertEntries(t, "List", append(local.Entries, rest.Entries...), listCommitted(f.records, func(record *meridianv1.TransactionRecord) bool {
+			return hasKey(record, IndexAccount, sample.Actor)
+		}))
+		view.Close()
+	}
+	if partialCount < 10 {
+		t.Errorf("%d of 20 accounts got their local records, expected at least 10", partialCount)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ type Selection struct {
 	MinTimestamp int64
 	// Limit is at least 1.
 	Limit int
-	// MayEndEarly allows a short or empty listing with Next, once View.IsPartialResultDue.
+	// MayEndEarly allows a short or empty listing with Next, once View.IsPartialResultDue, and a short one if the archive fails.
 	MayEndEarly bool
 	// Accept reports whether record is selected, and may change what is returned of it.
 	Accept func(record *meridianv1.TransactionRecord) bool
@@ -84,6 +85,7 @@ func (v *View) List(selection Selection) (Listing, error) {
 	}
 	state := lister{Selection: selection, reader: v.newPageReader(pageBytes), pending: make([]recordAddress, 0, min(selection.Limit, maxReadAheadCount))}
 	defer state.reader.release()
+	firstLocalPage := v.log.getFirstLocalPage()
 	if buffer := selection.Buffer; buffer != nil {
 		clear(buffer.Entries)
 		state.listing.Entries, state.bodies = buffer.Entries[:0], buffer.Bodies[:0]
@@ -98,10 +100,34 @@ func (v *View) List(selection Selection) (Listing, error) {
 		state.examinePending()
 		err = state.err
 	}
+	if selection.MayEndEarly && len(selection.Keys) == 0 && errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrArchiveReadNeeded) && state.endAtArchive(firstLocalPage) {
+		err = nil
+	}
 	if entries := state.listing.Entries; len(entries) == state.Limit {
 		state.listing.Next = &entries[len(entries)-1].Position
 	}
 	return state.listing, v.log.reportReadError(err)
+}
+
+// endAtArchive follows a failed read of the archive. It limits the listing to the records that are later than all dropped
+// ones, and reports whether it has any. firstLocalPage is from the start of the search.
+func (l *lister) endAtArchive(firstLocalPage uint64) bool {
+	// The pending addresses are all local, or all dropped.
+	if l.err = nil; l.archivedPageCount == 0 {
+		l.examinePending()
+	}
+	boundary, err := l.reader.readPage(max(firstLocalPage, l.reader.view.log.getFirstLocalPage()))
+	if l.err != nil || err != nil {
+		return false
+	}
+	l.endAfter(boundary.maxTimestamp)
+	return len(l.listing.Entries) > 0
+}
+
+// endAfter keeps only the records after timestamp, which are known to be complete, and leaves the others to the next call.
+func (l *lister) endAfter(timestamp int64) {
+	l.listing.Entries = slices.DeleteFunc(l.listing.Entries, func(entry Entry) bool { return entry.Timestamp <= timestamp })
+	l.listing.Next = &Position{Timestamp: timestamp + 1}
 }
 
 // addAddress reports whether the search has to go on.
@@ -155,9 +181,7 @@ func (l *lister) examineRecord(address recordAddress) bool {
 	}
 	l.examinedCount++
 	if isDue := l.examinedCount > maxExaminedCount || l.MayEndEarly && l.reader.view.IsPartialResultDue(); isDue && current.maxTimestamp+1 < l.Before.Timestamp {
-		// Only the records after this page's maxTimestamp are known to be complete.
-		l.listing.Entries = slices.DeleteFunc(l.listing.Entries, func(entry Entry) bool { return entry.Timestamp <= current.maxTimestamp })
-		l.listing.Next = &Position{Timestamp: current.maxTimestamp + 1}
+		l.endAfter(current.maxTimestamp)
 		return false
 	}
 	if current.minTimestamp > l.Before.Timestamp {
