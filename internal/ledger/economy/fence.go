@@ -15,7 +15,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
-// maxResidentFenceCount is the number of fences above which those of open sessions are also evicted, and not preloaded.
+// maxResidentFenceCount is the number of fences above which none is preloaded, and those of open sessions are evicted unless they
+// were used since the previous checkpoint.
 const maxResidentFenceCount = 1 << 15
 
 // errEnoughFences ends the scan of loadFences.
@@ -39,6 +40,8 @@ type fence struct {
 	location uint64
 	// The highest incarnation that has opened, started draining, and finished draining.
 	opened, draining, revoked uint64
+	// isUsed is set by findFence, and cleared by evictFences. It is not replicated state.
+	isUsed bool
 	// partial is set only while an incarnation is draining.
 	partial partialRevocation
 	// dependents counts the reserved plans that rely on an incarnation's leases. Reserve rebuilds it.
@@ -136,9 +139,12 @@ func (s sessionReference) getStatus(accountID uint64) sessionStatus {
 // findFence returns the fence of location, which it loads if necessary, or nil if it has none.
 func (e *Economy) findFence(location uint64) *fence {
 	if resident := e.fences.Get(hashtable.ID(location)); resident != nil {
+		if !resident.isUsed {
+			resident.isUsed = true
+		}
 		return resident
 	}
-	loaded := &fence{location: location}
+	loaded := &fence{location: location, isUsed: true}
 	if !mustLoadRow(e.reader, loaded) {
 		return nil
 	}
@@ -152,7 +158,9 @@ func (f *fence) isClosed() bool { return f.revoked >= max(f.opened, f.draining) 
 func (e *Economy) evictFences() {
 	isOverLimit := e.fences.Len() > maxResidentFenceCount
 	e.fences.DeleteFunc(func(resident *fence) bool {
-		return (resident.isClosed() || isOverLimit && len(resident.dependents) == 0) && e.tracker.IsClean(&resident.state)
+		isIdle := !resident.isUsed && len(resident.dependents) == 0
+		resident.isUsed = false
+		return (resident.isClosed() || isOverLimit && isIdle) && e.tracker.IsClean(&resident.state)
 	})
 }
 

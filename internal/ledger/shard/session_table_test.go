@@ -57,6 +57,23 @@ func TestTickFindsWhatAScanOfAllSessionsFinds(t *testing.T) {
 	}
 }
 
+func TestUsedFencesStayResidentThroughCheckpoints(t *testing.T) {
+	const locationCount, usedCount = 50_000, 40_000
+	s := newTestCluster(t).shards[2]
+	for location := range uint64(locationCount) {
+		s.economy.FenceSessions(location+1, 1, 0)
+	}
+	for range 3 {
+		for location := range uint64(usedCount) {
+			s.economy.IsDraining(location + 1)
+		}
+		s.saveCheckpoint()
+	}
+	if residentCount := s.economy.Usage().LocationCount; residentCount != usedCount {
+		t.Fatalf("%d resident fences, expected the %d that are in use", residentCount, usedCount)
+	}
+}
+
 func TestSessionsWhoseFencesAreNotResidentStayOpenUntilRevoked(t *testing.T) {
 	const locationCount = 40_000
 	c := newTestCluster(t)
