@@ -64,6 +64,12 @@ func (m *fenceManager) completeFence(fence pendingFence) bool {
 // keptSlots, which is ascending.
 func (m *fenceManager) recordRevocation(location, revoked uint64, keptSlots []command.Slot) {
 	m.scratch.effects.Reset()
+	m.addRevocationEffects(location, revoked, keptSlots)
+	m.recordRevocationEffects()
+}
+
+// addRevocationEffects adds the effects of recordRevocation to scratch.
+func (m *fenceManager) addRevocationEffects(location, revoked uint64, keptSlots []command.Slot) {
 	first := m.slots.First
 	for _, end := range append(keptSlots, m.slots.Last+1) {
 		if first < end {
@@ -72,6 +78,10 @@ func (m *fenceManager) recordRevocation(location, revoked uint64, keptSlots []co
 		}
 		first = end + 1
 	}
+}
+
+// recordRevocationEffects stores the effects in scratch, if there are any.
+func (m *fenceManager) recordRevocationEffects() {
 	if len(m.scratch.effects.Effects()) > 0 {
 		m.recordOwnTransaction(kindRevocation)
 	}

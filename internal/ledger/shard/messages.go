@@ -69,6 +69,10 @@ const (
 	messageSlotMapVersion messageType = 25
 	// messageSlotMapRequest answers that if the receiver's own map is older.
 	messageSlotMapRequest messageType = 26
+	// messageFenceBatch replaces messageFence in command.EntryVersion6. It carries a location and those two values for each of several fences.
+	messageFenceBatch messageType = 27
+	// messageFenceBatchConfirmed returns those of them that were in force at once. Each of the others gets a messageFenceConfirmed.
+	messageFenceBatchConfirmed messageType = 28
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -83,32 +87,34 @@ const (
 )
 
 var messageRoles = [256]messageRole{
-	messagePrepare:         startsFragment,
-	messageProposal:        continuesFragment,
-	messageSequence:        continuesFragment,
-	messageVoteYes:         continuesFragment,
-	messageRefusal:         continuesFragment,
-	messageCommit:          continuesFragment,
-	messageAbort:           continuesFragment,
-	messageHandoff:         startsFragment,
-	messageOutcome:         continuesFragment,
-	messageFence:           usesNoFragment,
-	messageFenceConfirmed:  usesNoFragment,
-	messagePing:            usesNoFragment,
-	messageSlotMap:         usesNoFragment,
-	messageDecline:         continuesFragment,
-	messageActionHandoff:   startsFragment,
-	messageActionOutcome:   continuesFragment,
-	messageFreezeRequest:   usesNoFragment,
-	messageFreezeReply:     usesNoFragment,
-	messagePrepareDecision: startsFragment,
-	messagePart:            usesNoFragment,
-	messageReadConfirmed:   usesNoFragment,
-	messagePayeesBlocked:   continuesFragment,
-	messageFeeBookRequest:  usesNoFragment,
-	messageFeeBookReply:    usesNoFragment,
-	messageSlotMapVersion:  usesNoFragment,
-	messageSlotMapRequest:  usesNoFragment,
+	messagePrepare:             startsFragment,
+	messageProposal:            continuesFragment,
+	messageSequence:            continuesFragment,
+	messageVoteYes:             continuesFragment,
+	messageRefusal:             continuesFragment,
+	messageCommit:              continuesFragment,
+	messageAbort:               continuesFragment,
+	messageHandoff:             startsFragment,
+	messageOutcome:             continuesFragment,
+	messageFence:               usesNoFragment,
+	messageFenceConfirmed:      usesNoFragment,
+	messagePing:                usesNoFragment,
+	messageSlotMap:             usesNoFragment,
+	messageDecline:             continuesFragment,
+	messageActionHandoff:       startsFragment,
+	messageActionOutcome:       continuesFragment,
+	messageFreezeRequest:       usesNoFragment,
+	messageFreezeReply:         usesNoFragment,
+	messagePrepareDecision:     startsFragment,
+	messagePart:                usesNoFragment,
+	messageReadConfirmed:       usesNoFragment,
+	messagePayeesBlocked:       continuesFragment,
+	messageFeeBookRequest:      usesNoFragment,
+	messageFeeBookReply:        usesNoFragment,
+	messageSlotMapVersion:      usesNoFragment,
+	messageSlotMapRequest:      usesNoFragment,
+	messageFenceBatch:          usesNoFragment,
+	messageFenceBatchConfirmed: usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -162,6 +168,12 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		s.fences.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFenceConfirmed:
 		s.sessions.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
+	case messageFenceBatch:
+		s.fences.handleFenceBatch(source, readFenceBatch(source, &reader))
+	case messageFenceBatchConfirmed:
+		for _, fence := range readFenceBatch(source, &reader) {
+			s.sessions.handleFenceConfirmed(fence)
+		}
 	case messageFreezeRequest:
 		s.freezes.handleFreezeRequest(source, subject, &reader)
 	case messageFreezeReply:

@@ -8,7 +8,7 @@ import (
 )
 
 // An incarnation ends on its location's shard, and is fenced once no shard can commit under it. This file has the protocol
-// between those two events: a message to every shard, which fences.go handles. Responses depend only on getFencedIncarnation.
+// between those two events: a fence to every shard, which fence_batches.go sends and fences.go applies. Responses depend only on getFencedIncarnation.
 
 // getFencedIncarnation returns the highest incarnation that can commit on no shard, like all before it.
 func (state *session) getFencedIncarnation() uint64 {
@@ -44,6 +44,11 @@ func (m *sessionManager) broadcastFence(state *session) {
 func (m *sessionManager) sendFences(state *session) {
 	state.confirmationDeadlineMs = m.elapsedMs + confirmationTimeoutMs
 	m.table.schedule(state, m.elapsedMs)
+	if m.batcher.isEnabled {
+		m.batcher.unsentLocations = append(m.batcher.unsentLocations, state.location)
+		m.sendFence(m.id, state)
+		return
+	}
 	for _, shardRange := range m.slotMap.Ranges {
 		m.sendFence(shardRange.Shard, state)
 	}
@@ -58,18 +63,29 @@ func (m *sessionManager) broadcastAllFences() {
 
 // extendFences is broadcastAllFences for a shard that a split has added.
 func (m *sessionManager) extendFences(added command.ShardID) {
+	var fences []pendingFence
 	for _, location := range m.table.listLocations() {
 		if state := m.table.byLocation[location]; m.slots.Contains(command.AccountSlot(location)) {
 			state.unconfirmed = append(state.unconfirmed, added)
 			m.table.schedule(state, m.elapsedMs)
-			m.sendFence(added, state)
+			fences = append(fences, m.makeFence(state))
 		}
+	}
+	if m.batcher.isEnabled {
+		m.sendFenceBatch(added, messageFenceBatch, fences)
+		return
+	}
+	for _, fence := range fences {
+		m.sendFenceMessage(added, messageFence, fence)
 	}
 }
 
+func (m *sessionManager) makeFence(state *session) pendingFence {
+	return pendingFence{source: m.id, location: state.location, opened: state.opened, revoked: state.revoked}
+}
+
 func (m *sessionManager) sendFence(destination command.ShardID, state *session) {
-	fence := pendingFence{source: m.id, location: state.location, opened: state.opened, revoked: state.revoked}
-	if destination == m.id {
+	if fence := m.makeFence(state); destination == m.id {
 		m.fences.handleFence(fence)
 	} else {
 		m.sendFenceMessage(destination, messageFence, fence)

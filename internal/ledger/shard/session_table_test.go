@@ -12,6 +12,7 @@ func (c *testCluster) openSessions(count int, timeoutMs func() uint32) (sessions
 		request := c.newOpenSession(c.newAccount(1, 0))
 		request.GetOpenSession().TimeoutMs, c.shards[1].records = timeoutMs(), nil
 		sessions = append(sessions, c.execute(request).Session.Session)
+		c.tick(1, 0) // It resets the count of fenceBatcher.
 	}
 	return sessions
 }

@@ -44,8 +44,9 @@ type sessionManager struct {
 	requests *requestResolver
 	fences   *fenceManager
 
-	table sessionTable
-	grace sessionGrace
+	table   sessionTable
+	grace   sessionGrace
+	batcher fenceBatcher
 	// expiredCount is for metrics, and is not replicated state.
 	expiredCount uint64
 }
@@ -184,6 +185,7 @@ func (m *sessionManager) closeSession(c *command.Command, waiter Waiter) {
 // checkSessions revokes the expired sessions, answers the waiters whose deadline has passed, and forgets the
 // revocations that every shard has confirmed, which have no waiter.
 func (m *sessionManager) checkSessions() {
+	m.batcher.sentMessageCount = 0
 	for _, location := range m.table.takeDue(m.elapsedMs, m.grace.isApplying) {
 		state := m.table.byLocation[location]
 		if state == nil || state.isForgettable() {

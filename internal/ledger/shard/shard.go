@@ -68,7 +68,7 @@ type Config struct {
 }
 
 // Limits lets tests lower the sizes at which a shard changes its protocol. 0 selects the default. They must be equal on all replicas.
-type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes int }
+type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes, MaxFenceMessagesPerTick int }
 
 // Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
 //
@@ -115,7 +115,10 @@ func newShard(config Config) *Shard {
 	s.sharedState = sharedState{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer, notifier: notifier{notify: config.Notify},
 		channels: channel.NewSet(config.ID),
-		limits:   Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
+		limits: Limits{
+			cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes),
+			cmp.Or(config.Limits.MaxFenceMessagesPerTick, defaultMaxFenceMessagesPerTick),
+		},
 	}
 	shared := &s.sharedState
 	s.transactions = transactionProtocol{
@@ -269,6 +272,7 @@ func (s *Shard) EndEntry() {
 	s.freezes.continueFreezeJobs()
 	s.settlements.continueSettlements()
 	s.fences.completeFences()
+	s.sessions.sendUnsentFences()
 	s.splits.announceShard()
 	s.splits.continueSplit()
 	s.economy.Trim()

@@ -49,6 +49,11 @@ var stateSections = []stateSection{
 		append: func(s *Shard, buffer []byte) []byte { return s.revokedCredentials.append(buffer) },
 		read:   func(s *Shard, reader *codec.Reader) { s.revokedCredentials.read(reader) },
 	},
+	{
+		tag:    12,
+		append: func(s *Shard, buffer []byte) []byte { return s.sessions.batcher.append(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.sessions.batcher.read(reader) },
+	},
 }
 
 func (s *Shard) appendSections(buffer []byte) []byte {

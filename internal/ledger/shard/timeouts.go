@@ -34,7 +34,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 func (s *Shard) IsBusy() bool {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
 	return s.fragments.byID.Len() > 0 || s.splits.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
-		len(s.freezes.jobs.byKey) > 0
+		len(s.freezes.jobs.byKey) > 0 || len(s.sessions.batcher.unsentLocations) > 0
 }
 
 // checkOldFragment cancels f if it may and should, and otherwise pings the shards that it waits for.

@@ -58,6 +58,14 @@ const (
 	maxBacklogAgeMs = 2 * pingAgeMs
 )
 
+// The limits of fenceBatcher.
+const (
+	// defaultMaxFenceMessagesPerTick is the number of messages from which a shard sends no further batch before its next tick.
+	defaultMaxFenceMessagesPerTick = maxBacklogCount / 2
+	// maxFenceBatchLength bounds the fences of one message, and so the effects of one history record.
+	maxFenceBatchLength = 512
+)
+
 // The delays after which a caller should retry.
 const (
 	unavailableRetryMs = pingAgeMs / 10

@@ -122,7 +122,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		return err
 	}
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions, BuildID: l.digests.drawBuildID(l.simulation)}
-	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
+	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes, shards.Limits.MaxFenceMessagesPerTick = 64, 160, 1
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
 	shards.History.Archive = l.archive.start(n)
 	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)

@@ -160,6 +160,20 @@
   file: internal/ledger/economy/fence.go
   original: "if entry.incarnation <= changed.draining {"
   mutated: "if entry.incarnation == 0 {"
+- name: batch-confirms-draining-fence
+  expected_violation: "after its session was revoked"
+  test: TestRevocationDrainsVotedFragments
+  target: ledger
+  file: internal/ledger/shard/fence_batches.go
+  original: "m.pending = append(m.pending, fence)"
+  mutated: "m.pending, confirmed = append(m.pending, fence), append(confirmed, fence)"
+- name: checkpoint-omits-unsent-fences
+  expected_violation: "has digest"
+  test: TestUnsentFenceIsNotReportedAndSurvivesARestart
+  target: ledger
+  file: internal/ledger/shard/fence_batches.go
+  original: "b.unsentLocations = append(b.unsentLocations, reader.Uint())"
+  mutated: "reader.Uint()"
 - name: open-succeeds-before-its-fence
   expected_violation: "without accept_partial_fence"
   target: ledger
