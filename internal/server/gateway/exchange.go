@@ -68,11 +68,8 @@ type exchange struct {
 	isLingering         bool
 	isFlushDue          bool
 	isInputEnded        bool
-	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
-	isRouted bool
-	// hasRoutingPermit is set once the stream holds one of routingPermits.
-	hasRoutingPermit bool
-	pushed           pushedOutput
+	routingState
+	pushed pushedOutput
 	// traceKeys holds the sampled actions whose responses are in output.
 	traceKeys []tracing.Key
 	admission admission.Connection
@@ -141,6 +138,9 @@ func (e *exchange) closeBatch(batchIndex uint32, hasQueuedRequests bool) {
 func (e *exchange) admitRequest(batchIndex uint32, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if request.Class == routing.ClassSession {
+		e.countHomeStream()
+	}
 	ticket, decision := e.admission.AdmitRequest(request, encoded, e.batches.elements[batchIndex].value.arrivalTime)
 	if decision == admission.DecisionStart {
 		return e.addPendingRequest(pendingRequest{tag: request.Tag, ticket: ticket, batchIndex: batchIndex}), decision

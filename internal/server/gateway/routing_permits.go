@@ -8,53 +8,65 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
 
-// maxRoutingClientCount bounds the clients of a cluster that route. Each of them has a connection to every node that leads a shard.
-const maxRoutingClientCount = 5000
+const (
+	// maxRoutingClientCount bounds the clients of a cluster that route. Each of them has a connection to every node that leads a shard.
+	maxRoutingClientCount = 10_000
+	// A stream keeps its permit until its node has permitRetentionFactor times its share of those clients, which covers the loss of a rack.
+	permitRetentionFactor = 2
+)
 
 // emptyRoutesResponse names no leader, so its receiver closes its direct links and sends every call to its home node.
 var emptyRoutesResponse = codec.AppendProto(nil, &meridianv1.Response{Routes: &meridianv1.Routes{}})
 
 // routingPermits keeps the connections of a cluster from growing with its clients times its nodes. It is safe for concurrent use.
 //
-// A stream gets the routes only while it holds a permit of its node, and each node has an equal share of the permits. A
-// threshold on the node's connections alone would not do: all clients that start together would pass it before any of them had
-// dialed. See journal/many-instances.md.
+// A stream gets the routes only with a permit, which a node gives while it is the home of at most its share of maxRoutingClientCount
+// clients. The holders are among those, so that share bounds them too. The number of all connections would not do: clients that
+// start together would pass a threshold on it before any of them had dialed. See journal/many-instances.md.
 type routingPermits struct {
-	heldCount atomic.Int64
+	// homeStreamCount counts the streams that have sent a session call or asked for a permit, which direct links never do.
+	homeStreamCount atomic.Int64
 }
 
-// tryAcquire takes one of permitCount permits until ctx ends.
-func (p *routingPermits) tryAcquire(ctx context.Context, permitCount int) bool {
-	if p.heldCount.Add(1) > int64(permitCount) {
-		p.heldCount.Add(-1)
-		return false
-	}
-	context.AfterFunc(ctx, func() { p.heldCount.Add(-1) })
-	return true
+// routingState is the part of an exchange, under its mutex, that belongs to routingPermits.
+type routingState struct {
+	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
+	isRouted                       bool
+	isHomeStream, hasRoutingPermit bool
 }
 
-// countRoutingPermits returns the node's share of the permits. It is 0 on a node that has more connections than direct links
-// may take: half of its limit stays for the clients' first connections.
-func (g *Gateway) countRoutingPermits() int {
-	clientCount := min(maxRoutingClientCount, computeConnectionLimit()/2)
-	if g.counters.connectionCount.Load() > int64(clientCount) {
-		return 0
+// countHomeStream adds e to homeStreamCount until it ends, unless it is counted or is a unary call. The caller holds its mutex.
+func (e *exchange) countHomeStream() {
+	if count := &e.gateway.routingPermits.homeStreamCount; !e.isHomeStream && e.cancel != nil {
+		e.isHomeStream = true
+		count.Add(1)
+		context.AfterFunc(e.ctx, func() { count.Add(-1) })
 	}
+}
+
+// shouldPermitRouting decides on a home stream. Direct links take at most half of the node's connections.
+func (g *Gateway) shouldPermitRouting(hasPermit bool) bool {
 	nodeCount := max(1, g.options.GetNodeCount())
-	return (clientCount + nodeCount - 1) / nodeCount
+	share := (min(maxRoutingClientCount, computeConnectionLimit()/2) + nodeCount - 1) / nodeCount
+	if hasPermit {
+		share *= permitRetentionFactor
+	}
+	return g.routingPermits.homeStreamCount.Load() <= int64(share)
 }
 
 // answerRoutes answers a GetRoutes.
 func (e *exchange) answerRoutes(tag, knownDigest uint64) {
-	g, response := e.gateway, e.gateway.options.GetRoutes(knownDigest)
+	response := e.gateway.options.GetRoutes(knownDigest)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	// A direct link sends one GetRoutes, with the digest from its home node. A unary call has no stream to hold a permit.
-	if needsPermit := e.cancel != nil && (knownDigest == 0 || e.isRouted); needsPermit && !e.hasRoutingPermit {
-		if e.hasRoutingPermit = g.routingPermits.tryAcquire(e.ctx, g.countRoutingPermits()); !e.hasRoutingPermit {
+	// A direct link sends one GetRoutes, with the digest from its home node.
+	if knownDigest == 0 || e.isRouted {
+		e.countHomeStream()
+	}
+	if e.isRouted = true; e.isHomeStream {
+		if e.hasRoutingPermit = e.gateway.shouldPermitRouting(e.hasRoutingPermit); !e.hasRoutingPermit {
 			response = emptyRoutesResponse
 		}
 	}
-	e.isRouted = true
 	e.appendResponse(tag, response)
 }
