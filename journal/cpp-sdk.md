@@ -1,6 +1,6 @@
 # The C++ SDK and the conformance suite
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> This entry describes the first version. [The present one](engine-sdks.md) has no exceptions, feed or contracts. The first is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
 
 ## Problem
 

@@ -106,8 +106,9 @@ func TestClientStaysUnlessTheAdvisedNodeNamesItself(t *testing.T) {
 		c.nodes[1].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[0].address, c.nodes[1].address}, MoveWithinMs: 100})
 		c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
 		waitUntil(t, "a closed connection to the advised node", func() bool { return c.nodes[1].closedCount.Load() > 0 })
-		if c.commitOn(d, c.nodes[0]); len(c.nodes[1].listFollowers()) == 0 {
-			t.Error("the advised node was not asked")
+		if c.commitOn(d, c.nodes[0]); len(c.nodes[1].listFollowers()) == 0 || c.nodes[0].connectionCount.Load() != 1 {
+			t.Errorf("%d requests for the advice of the second node and %d connections to the first, expected some and 1",
+				len(c.nodes[1].listFollowers()), c.nodes[0].connectionCount.Load())
 		}
 	})
 }

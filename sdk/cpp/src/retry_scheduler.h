@@ -49,7 +49,7 @@ class RetryScheduler {
     Time time;
     std::uint64_t tag;
     int attempt_count;
-    auto operator<=>(const Entry&) const = default;
+    bool operator>(const Entry& other) const { return time != other.time ? time > other.time : tag > other.tag; }
   };
   using Heap = std::priority_queue<Entry, std::vector<Entry>, std::greater<>>;
   // Has a heap for each group with an entry. A group is 1/kGroupCount of the slots.
