@@ -47,6 +47,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Ordering transactions across shards](ordering.md)
 - [The client protocol](client-protocol.md)
 - [The C++ SDK and the conformance suite](cpp-sdk.md)
+- [SDKs for Unreal and Unity](engine-sdks.md)
 - [Transport and routing between nodes](transport.md)
 - [Many machines](scale.md), and [their runs before the first release](scale-runs.md)
 - [Topology: membership, placement and splits](topology.md)
