@@ -36,7 +36,8 @@ The delay of the arrivals is not configured. Each node counts them in 32 parts o
 | 4 ms, not aligned | 141 | 1.19 | 19.2; 27.8 |
 | 4 ms, with Go's timers alone | 136 | 1.25 | 17.4; 27.5 |
 | 8 ms | 114 | 1.03 | 24.3; 33.8 |
-| 8 ms, and heartbeats wait for the appends (kept) | 111, 110 | 1.00, 1.09 | 24.2; 34.8 |
+| 8 ms, and heartbeats wait for the appends | 111, 110, 109, 107 | 1.00 to 1.09 | 23.6; 34.8 |
+| That, and one goroutine writes to all peers (kept) | 103, 105, 106 | 1.04 to 1.06 | 23.6; 34.6 |
 
 | 3 nodes, 12 shards, 240,000/s, quiet | CPU, µs | p50; p99, ms |
 |---|---|---|
@@ -44,11 +45,16 @@ The delay of the arrivals is not configured. Each node counts them in 32 parts o
 | 2 ms (kept) | 76.6 | 13.3; 24.3 |
 | 4 ms | 74.7 | 17.7; 28.5 |
 
+At 60,000/s, three nodes took 111 µs with a median of 8.3 ms, against 133 µs and 7.2 ms for 3ff4562. That build has other changes too, as have the later rows of the first table.
+
 So the right length depends on what a round costs against the node's cores, and not on the disk or the network. The rule spends 900 writes a second for each processor, and counts a round's consensus as 12 writes.
 It gives 8 ms for the first table, 2 for the second, and 3 for 12 machines of 8 cores, where [a pause of 3.3 ms](delta-bandwidth.md) had been better than one of 1.65.
 **The price is latency where a node has few processors**: 6 ms of the median in the first table. On an idle cluster, the median was 1.3 ms against 1.8 before, because no round follows another at a minimum distance.
 
 The old rule also kept a shard's 12 entries in flight from filling up on a slow link. That limit is now 64.
+
+**Writing without a wakeup.** The scheduler's goroutine encrypts and sends each link's frames itself, and leaves to the link's goroutine only what the socket does not accept. That saved 4% on the quiet guest, and in three paired runs
+at 30,000/s on the other, -1%, 1% and 3%.
 
 **Timers.** An idle Go process sleeps for whole milliseconds, plus the timer slack of 0.5 ms. A `timerfd` in the runtime's poller ends the sleep on time. Its gain in the table is within the noise, on cores that were 70% busy and so rarely slept.
 It stays because rounds of 0.5 to 2 ms have no meaning without it.
@@ -72,6 +78,9 @@ the slow answers still share one write. No answer waits over 24 ms.
 The proxy was overloaded in those runs. It added about 2 ms to each crossing, and the p99 was 200 to 260 ms in all. No linger at all, at 120,000/s on loopback with rounds of 4 ms, gave a median of 11.5 ms for 1.70 packets an action, against 15.5 and 1.17.
 It had [lost on separate machines](delta-bandwidth.md).
 
+At 40,000/s and `--scale 0.02`, where clients route and the proxy keeps up, rounds of 3 ms had 1.99 packets an action against 2.20 for 3ff4562. Loot's median was equal, 15.7 ms, and **a trade's was worse**: 30.3 against 27.4,
+with a p99 of 39.4 against 38.1. A consensus round that just exceeds a multiple of the interval waits for the next.
+
 **The floor.** With a round trip of 3.5 ms and syncs of 1.5, a forwarded action on one shard needs 12 ms without any wait or execution, and one on two shards 19. Rounds of 3 ms, execution and the cycles make that about 18 and 27.
 As 45% of `peak` takes two shards, its median is near the slowest actions on one. So a median of 18 ms needs clients that route, which costs about ten times their packets.
 
@@ -84,6 +93,8 @@ A round grows with the peers up to 8 ms, which bounds a node's writes at 5,500 a
 | Before | 332 | 5.89 | 16.6; 45.1 |
 | Rounds (kept) | 292 | 4.92 | 15.5; 39.2 |
 | Rounds, and relays from 33 nodes | 301 | 4.45 | 17.0; 40.2 |
+
+On the quiet guest at 100,000/s, with its cores nearly full, the 48 nodes had 2.71 packets an action, or 5,650 a second each with those of the clients, against 3.13 for 3ff4562. The p99 was 96 against 146 ms.
 
 A second level saves a tenth of the packets, and a fifth in the model of [docs/scale.md](../docs/scale.md#simulated-network), but adds a network delay and half a round to most hops. Relays therefore still start at 65 nodes.
 Their frames leave at a phase that differs between nodes, because aligned ones would wait for a whole round on each relay. Two such phases in a round gave a relayed model of 100 nodes 8.3 packets an action, against 5.6 before and 4.1 with one.

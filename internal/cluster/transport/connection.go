@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
@@ -62,8 +63,12 @@ type connection struct {
 	// isDialled is set if this node has dialled the connection.
 	isDialled bool
 
+	// writeMutex makes its holder the writer. That is the writing goroutine, or briefly a caller of tryWriteFrames.
+	writeMutex sync.Mutex
+	chunks     []*chunk
+
 	wakeup, writerDone chan struct{}
-	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
+	// writerIdle is set while the writing goroutine needs a signal to take frames. link.mutex guards it.
 	writerIdle bool
 	// pendingControl is a control byte for the writer to send, or 0.
 	pendingControl atomic.Uint32
@@ -83,6 +88,9 @@ type connection struct {
 func newConnection(socket net.Conn) *connection {
 	c := &connection{socket: socket, wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
 	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {}}
+	if withDescriptor, hasDescriptor := socket.(syscall.Conn); hasDescriptor {
+		c.buffered.raw, _ = withDescriptor.SyscallConn() // Without it, only the writing goroutine sends.
+	}
 	return c
 }
 
@@ -181,19 +189,9 @@ func (c *connection) signalWriter() {
 }
 
 func (c *connection) writeFrames() error {
-	var chunks []*chunk
 	for {
-		if chunks = c.link.takeChunks(c, chunks[:0]); len(chunks) > 0 {
-			if err := c.writeChunks(chunks); err != nil {
-				return err
-			}
-			continue
-		}
-		if control := byte(c.pendingControl.Swap(0)); control != 0 {
-			c.unacknowledged.stop()
-			if err := c.writeControl(control); err != nil || control == controlClose {
-				return err
-			}
+		if isFinished, err := c.writeDueFrames(); err != nil || isFinished {
+			return err
 		}
 		select {
 		case <-c.wakeup:
@@ -208,11 +206,52 @@ func (c *connection) writeFrames() error {
 	}
 }
 
+// writeDueFrames returns when nothing is due. isFinished means that it has sent controlClose.
+func (c *connection) writeDueFrames() (isFinished bool, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	// tryWriteFrames may have left a batch unfinished.
+	for err = c.buffered.finishBatch(); err == nil; {
+		if c.chunks, _ = c.link.takeChunks(c, c.chunks[:0]); len(c.chunks) > 0 {
+			c.buffered.startBatch(true)
+			err = errors.Join(c.writeChunks(c.chunks), c.buffered.finishBatch())
+		} else if c.link.markWriterIdle(c) {
+			break
+		}
+	}
+	if control := byte(c.pendingControl.Swap(0)); err == nil && control != 0 {
+		c.unacknowledged.stop()
+		return control == controlClose, c.writeControl(control)
+	}
+	return false, err
+}
+
+// tryWriteFrames writes the frames that are due, as far as that needs no wait, and reports whether none remain.
+func (c *connection) tryWriteFrames() (isComplete bool) {
+	if !c.writeMutex.TryLock() {
+		return false
+	}
+	defer c.writeMutex.Unlock()
+	if c.buffered.hasBatch() {
+		return false
+	}
+	var hasMore bool
+	if c.chunks, hasMore = c.link.takeChunks(c, c.chunks[:0]); len(c.chunks) == 0 {
+		return true
+	}
+	c.buffered.startBatch(false)
+	if err := c.writeChunks(c.chunks); err != nil {
+		c.close(err)
+		return false
+	}
+	return c.buffered.tryFinishBatch() && !hasMore
+}
+
+// writeChunks adds chunks to the batch of c.buffered.
 func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	c.silence.start()
 	c.unacknowledged.stop()
 	c.inactivity.stop()
-	c.buffered.startBatch()
 	err = c.writeNewSupersessions()
 	var frameCount, byteCount int
 	for index, chunk := range chunks {
@@ -226,7 +265,7 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	c.link.transport.framesSent.Add(uint64(frameCount))
 	c.link.transport.bytesSent.Add(uint64(byteCount))
 	c.link.transport.writeCount.Add(1)
-	return errors.Join(err, c.buffered.finishBatch())
+	return err
 }
 
 func (c *connection) writeControl(control byte) error {

@@ -100,17 +100,25 @@ func (l *link) fallBackToMainLane() {
 }
 
 // takeChunks appends the next chunks to write, most urgent first, if a write is due and connection is the current one.
-func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
+func (l *link) takeChunks(connection *connection, chunks []*chunk) (_ []*chunk, hasMore bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.connection == connection && l.schedule.isDue {
 		for _, service := range servicesByPriority {
 			chunks = l.queues[service].take(chunks, serviceLimits[service].writeBytes)
 		}
-		l.schedule.isDue = l.hasFrames()
+		hasMore = l.hasFrames()
+		l.schedule.isDue = hasMore
 	}
-	connection.writerIdle = len(chunks) == 0
-	return chunks
+	return chunks, hasMore
+}
+
+// markWriterIdle returns false instead if a write of connection has become due.
+func (l *link) markWriterIdle(connection *connection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	connection.writerIdle = l.connection != connection || !l.schedule.isDue
+	return connection.writerIdle
 }
 
 // attach makes connection the current one, unless this node has dialled it and has another. A peer dials only when it has no

@@ -50,10 +50,13 @@ func (l *link) requestWrite() {
 	}
 }
 
+// writeDeferredFrames writes on the scheduler's goroutine if it can. Waking a goroutine for each peer would also wake threads.
 func (l *link) writeDeferredFrames() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.schedule.isDeferred = false; l.hasFrames() {
-		l.requestWrite()
+	connection, isDue := l.connection, l.hasFrames()
+	l.schedule.isDeferred, l.schedule.isDue = false, isDue
+	l.mutex.Unlock()
+	if isDue && connection != nil && !connection.tryWriteFrames() {
+		connection.signalWriter()
 	}
 }
