@@ -62,11 +62,7 @@ const (
 	entryPacketBytes = 1 << 20
 	// maxQueuedCallBytes is the reservation.Limit.Base of the commands of one class that wait for an entry.
 	maxQueuedCallBytes = 32 << 20
-	// maxEntriesInFlight lets a call join the log while earlier entries replicate, even to a distant site. Once those hold
-	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
-	maxEntriesInFlight    = 64
-	maxPipelinedCallCount = 512
-	maxSpareEntryBytes    = 256 << 10
+	maxSpareEntryBytes = 256 << 10
 )
 
 // proposer admits calls and packets on the leader, and forms them into log entries. It submits
@@ -91,6 +87,7 @@ type proposer struct {
 	// proposed and proposedReads hold the calls and the reads of entries, which are in flight, in log order.
 	proposed, proposedReads []routing.Call
 	entries                 []proposedEntry
+	window                  entryWindow
 	committed               []routing.Call
 	// spareBuffers holds the memory of committed entries.
 	spareBuffers [][]byte
@@ -111,8 +108,9 @@ type proposer struct {
 }
 
 type proposedEntry struct {
-	data                 []byte
-	callCount, readCount int
+	data []byte
+	entrySize
+	readCount int
 }
 
 func newProposer(server *Server) *proposer {
@@ -235,18 +233,17 @@ func (p *proposer) takeCommittedCalls(data []byte) (calls, reads []routing.Call)
 	p.committed = append(append(p.committed[:0], p.proposed[:entry.callCount]...), p.proposedReads[:entry.readCount]...)
 	p.proposed, p.proposedReads = slices.Delete(p.proposed, 0, entry.callCount), slices.Delete(p.proposedReads, 0, entry.readCount)
 	p.entries = slices.Delete(p.entries, 0, 1)
+	p.window.removeEntry(entry.entrySize)
 	return p.committed[:entry.callCount], p.committed[entry.callCount:]
 }
 
 func (p *proposer) hasCalls(class routing.Class) bool {
-	return len(p.queued[class]) > 0 && (class != routing.ClassBulk || !p.holdsBulk.Load() && !p.bulkThrottle.isPaused)
+	return len(p.queued[class]) > 0 && (class != routing.ClassCheckout || p.window.admitsCheckouts()) &&
+		(class != routing.ClassBulk || !p.holdsBulk.Load() && !p.bulkThrottle.isPaused)
 }
 
 func (p *proposer) canPropose() bool {
-	if !p.hasUsableTime() {
-		return false
-	}
-	if len(p.entries) >= maxEntriesInFlight || len(p.proposed) >= maxPipelinedCallCount {
+	if !p.hasUsableTime() || !p.window.admitsEntry(int(p.sizer.entryBytes.Load())) {
 		return false
 	}
 	for class := range routing.ClassCount {
@@ -324,7 +321,9 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 	entry = convertSyntheticEntry(entry)
 	p.control, p.packets = p.control[:0], slices.Delete(p.packets, 0, packetCount)
 	// The commit of the entry confirms the leadership for the reads that arrived before it.
-	p.entries = append(p.entries, proposedEntry{entry, len(calls), len(p.reads)})
+	proposed := proposedEntry{entry, entrySize{len(calls), countCheckouts(calls), len(entry)}, len(p.reads)}
+	p.entries = append(p.entries, proposed)
+	p.window.addEntry(proposed.entrySize)
 	p.proposedReads = append(p.proposedReads, p.reads...)
 	p.reads = slices.Delete(p.reads, 0, len(p.reads))
 	p.bulkThrottle.noteEntry(calls, p.server.options.Runtime.MonotonicTime())
@@ -385,6 +384,6 @@ func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, propo
 	}
 	clear(p.queued[:])
 	clear(p.usage.queuedBytes[:])
-	p.bulkThrottle = bulkThrottle{}
+	p.window, p.bulkThrottle = entryWindow{}, bulkThrottle{}
 	return unlogged, proposed
 }
