@@ -53,7 +53,8 @@ It gives 8 ms for the first table, 2 for the second, and 3 for 12 machines of 8 
 
 The old rule also kept a shard's 12 entries in flight from filling up on a slow link. A plain limit of 64, which came first, was wrong: 64 expensive entries would put a second of work ahead of a session's renewal. And the
 other limit, 512 calls, is reached after 20 ms at the 25,000 calls a second of a shard on 12 machines, which is about the p99 of their round trip. The calls behind a late commit then wait for it, and for their own. So beyond the old
-limits, a shard may now have in flight what it executes in 15 ms. That follows from those figures; its effect on a cluster's tail was not measured.
+limits, a shard may now have in flight what it executes in 15 ms. In a paired run with `--shards 3 --rate 45000 --round-trip 30ms`, the median fell from 95 to 77 ms and the p99 from 281 to 243, for 76 µs an action instead of 71.
+The reclaim of `rack-loss --scale 0.15` took 0.28 s against 0.36.
 
 **Writing without a wakeup.** The scheduler's goroutine encrypts and sends each link's frames itself, and leaves to the link's goroutine only what the socket does not accept. That saved 4% on the quiet guest, and in three paired runs
 at 30,000/s on the other, -1%, 1% and 3%.
