@@ -31,6 +31,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 
 ## The network path
 
+- [Twelve machines, with aligned rounds](twelve-machines.md)
 - [Slow nodes, failover times and hedged calls](slow-nodes.md)
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
