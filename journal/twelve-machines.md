@@ -30,8 +30,8 @@ Twelve ledger machines are the target's own size. Six load machines are the fewe
 - **At 600,000/s the limit is the CPU.** Each machine had 0.5 to 1.6 of its 8 cores idle. The node took 4.8 to 5.8, and the tunnel most of the rest. Executing entries on three replicas was 62% of the nodes' profiles, client I/O with its
   requests 11%, and the frames from peers 7%. These machines are slower than the set on which 6d71639 took 64 µs at 520,000/s with two thirds of the cores idle: the same build took 102 here.
 - **Below that, the network's tail is close to the limit by itself.** One raw round trip had a p99 of 23 to 35 ms, and an action on two shards crosses the network for about five.
-- **Placement made a loaded cluster worse.** With 24 shards at 400,000/s it split two shards, and then moved two replicas to even out their counts. The p99 rose from about 150 ms to between 1.3 and 4.6 s for seven seconds.
+- **Placement made a loaded cluster worse.** With 24 shards at 400,000/s it split two shards, and then moved two replicas to even out their counts. The p99 rose from about 150 ms to between 0.7 and 4.6 s for eight seconds.
 - **Routing costs more than it saves at 120,000/s**: two and a half times the packets, twice the raw round trip, and a worse tail than at 200,000/s.
-- **Verdicts came without an injected fault**, on up to three machines in one run. One machine was named in every run, for pauses of up to 414 ms and syncs of 23 to 29 ms, so those look right. The others were not examined.
+- **Verdicts came without an injected fault**, on one to four machines of a cluster. One machine was named in each of the three clusters, for pauses of up to 414 ms and syncs of 23 to 29 ms, so those look right. The others were not examined.
 - **The slow machine was not really tested.** The one that was to be stopped was that same machine, and it had been evacuated just before the run. The last row shows only that a stopping follower delays little.
 - The breakdown by stages was missing from all these reports, so the waits between rounds are still not measured on separate machines.
