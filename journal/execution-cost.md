@@ -93,8 +93,17 @@ Profile-guided optimization does not lengthen a clean build (193 against 197 s o
 
 The messages did not change. A cross-shard action already has only two, a handoff and its outcome. Settlements have four, but their number follows the ticks and the pairs of shards.
 
+## A damaged balance stopped the node
+
+Seed 730313 of the simulator at 701e6cb flipped a bit in a balance while a credit near 2^63 was reserved. The commit checked the range before the account's checksum, and so reported a violated invariant
+instead of damaged memory. It now checks the checksum first. `TestDamagedBalanceThatOverflowsIsReportedAsDamage` fails without that, and the seed passes with it.
+
 ## What is left
 
+Profiles of twelve 8-core EPYC machines at 584,000/s, where the CPU was the limit, have `executeEntry` at 62% of the CPU, or about 19 µs on each replica. The lookahead is 12% of all, and the prefetch loop 7.5%.
+Undecided transactions cost more there than in the replay: loading their plans again is 2.2%, the fragments' lists 1%, and the ticks 1.5%.
+
+- A plan in one block instead of eleven lists, and a list of the fragments by age, so that a tick need not visit each.
 - A second path for a command that meets no reservation, which changes the account in one pass with an undo list. I estimate 7%, and every rule would exist twice.
 - Reads are 4% of a cluster's CPU. Writing their responses without building messages would save about a quarter of that.
 - Fewer executions: each replica that does not execute saves more than all of the above. That is a question of [what the digests must catch](replica-digests.md).

@@ -229,13 +229,14 @@ func (a account) addBalance(currency uint32, delta int64) {
 	if delta == 0 {
 		return
 	}
-	previous := a.getBalance(currency)
+	// The checksums come before the range, so that damaged memory has the replica rebuilt instead of stopping the node.
+	a.modify()
+	previous, key := a.getBalance(currency), paged.Key{High: walletKey, Low: uint64(currency)}
 	balance := previous + delta
 	if balance < 0 {
+		a.getIndex().VerifyPage(key)
 		panicInvariant("account %d: currency %d: balance %d plus %d is out of range", a.id, currency, previous, delta)
 	}
-	a.modify()
-	key := paged.Key{High: walletKey, Low: uint64(currency)}
 	switch {
 	case currency == command.MarketCurrency:
 		a.marketBalance = balance

@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"math"
 	"testing"
 	"unsafe"
 
@@ -82,4 +83,12 @@ func TestNoReadReturnsADamagedItem(t *testing.T) {
 	s.FlipBits(DamagedItemVersion)
 	s.mustRead(newInventoryRead(alice, 0, 1))
 	expectMemoryDamage(t, func() { s.mustRead(newInventoryRead(alice, firstItemID, 2*paged.PageCapacity)) })
+}
+
+func TestDamagedBalanceThatOverflowsIsReportedAsDamage(t *testing.T) {
+	s, _ := newShardWithPages(t)
+	// The balance is 5, so the credit fits unless a higher bit is set.
+	reserved := s.reserve(newTransaction(makeMintMoney(alice, math.MaxInt64-5)))
+	s.FlipBits(DamagedBalance)
+	expectMemoryDamage(t, func() { reserved.commit() })
 }
