@@ -48,7 +48,33 @@ would be one more `Action`, planned last, for neighbours on the same nodes.
 
 ## Wrong guesses
 
-- **A split from 50% of a core.** A hot book at 58% was split off: a stall of 142 ms, and no gain. It is now 60%, and 75% with a hot slot.
+- **A split from 50% of a core.** A hot book at 58% was split off: a stall of 142 ms, and no gain. At 60%, a shard of three hot books had a p99 of 23 ms, and its split stalled it for 580 ms. It is now 75%, and 85% with a hot slot.
 - **Leader moves from 50% of a node's cores.** Nodes of one core reached that with 3,000 actions/s, mostly for heartbeats and syncs, and exchanged leaders five times. It is now 60%, and needs 10,000 commands a second.
 - **Splits only on healthy nodes.** When three idle nodes joined three saturated ones, all of those counted as slow within 2 s. That blocked the split that would relieve them.
+- **No split without an idle target.** Three shards on six saturated nodes stayed four. A busy cluster now splits until each node can lead one.
+- **Even counts at any load.** On 12 machines at 400,000 actions/s and 65% of their cores, two splits were followed by two copies and about ten leader moves that only evened the counts. The p99 was above a second for 9 s.
+  Such a move now needs a target below 50%. That was not measured again there. The model of 1,000 nodes then takes 240 steps instead of 60 to stop, with 2 of its moves after step 120.
 - **A search over all nodes for each step of a chain.** A plan for 1,000 busy nodes took 200 ms of a 100 ms tick. It takes 13 ms (`BenchmarkPlanUnderLoad`, on a busy machine).
+
+## Measurements
+
+All are single runs on a quiet 32-core machine, without the checker.
+
+`meridian bench hot-spots --stored-scale 0 --duration 40s` committed 180,000 actions/s. The shard of the three books was split 8.5 s after they began, at 75%. Each second's p99 was about 29 ms before that, 680 ms
+[in the split](split-pause.md), and 27 ms from 12 s after the books began. The move to the second pair of keys cost three seconds of 73 to 133 ms, and split nothing. So the load was back within 50 ms in 15 s, but
+this machine did not need the split: batches grow with the load, and 165,000 sells a second did not fill the shard's core.
+
+Growth from three nodes to six, each with two cores of its own, from three shards, under about twice the `peak` load that three could commit. The ratio is that of the last 10 s, 30 to 50 s after the join, to the 10 s before it.
+
+| | Ratio | Shards | Leaders of each node | Client connections of each |
+|---|---|---|---|---|
+| Counts only | 1.33 | 3 | 0, 0, 0, 1, 1, 1 | 45 to 271 |
+| By load | 1.15 | 4 | 1, 1, 1, 1, 0, 0 | 2 to 318 |
+| Splits until each node can lead (with much CPU steal) | 1.26 | 6 | 0, 2, 1, 2, 0, 0 | 0 to 378 |
+| **And a saturated node does not count as slow** | 1.47 and 1.23 | 6 | 1 each, with 3 replicas | 284 to 317; 306 to 346 |
+
+The verdict of a slow node sent all leaders and clients from the saturated nodes to the others, which then became slow. The last row exempted every saturated node. The code does so only for two minutes after a join,
+because a node with slow processors is saturated too; that form was not measured.
+
+**The target of 1.7 is missed**, although the placement ends even. The six nodes were still overloaded. Refusing the excess costs them CPU, and six shards have more transactions across shards than three; neither cost was measured.
+On a busy machine, with one core each and 90,000 actions/s offered, six nodes committed nearly all of it in two runs, against about 50,000 and 60,000 before.

@@ -1,4 +1,4 @@
-# A third of the peak, plus three hot books that start in one shard, and exceed its core.
+# A third of the peak, plus three hot books that start in one shard.
 # After 40 s the load moves to a book and a wallet in another.
 extends: peak
 rate: 20000

@@ -9,7 +9,7 @@ import (
 
 // A shard moves from a source to a target only if the target then has less load than the source had, by a margin.
 //
-//   - If the target has at least two shards fewer, the margin is half an idle shard.
+//   - If the target has spare cores and at least two shards fewer, the margin is half an idle shard.
 //   - Otherwise the source must be busy, the shard must not have changed recently, and the margin also has the tolerance.
 //
 // Both kinds lower the same loads, so neither undoes the other unless a load changes by more than the tolerance.
@@ -65,7 +65,8 @@ func (p *planner) moveBestShard(r role, source *node, followsLoad bool) (hasMove
 		rate, mayFollowLoad := r.getRate(g), followsLoad && !g.IsCoolingDown && r.isWorthMoving(g, source)
 		target := r.findTarget(g, source, sourceLoad-countMargin-shardLoad-rate*p.minLoadFactor, func(n *node) bool {
 			load := r.getLoad(n) + getWeight(rate, n)
-			return hasFewerShards(r, n, source) && load < sourceLoad-countMargin || mayFollowLoad && load < getLoadLimit(r, source)
+			return hasFewerShards(r, n, source) && !n.isBusy(maxCountMoveUtilization) && load < sourceLoad-countMargin ||
+				mayFollowLoad && load < getLoadLimit(r, source)
 		})
 		if target == nil {
 			continue
@@ -115,7 +116,9 @@ func (s *chainSearch) moveChain(origin *node) bool {
 	}
 	s.steps[origin] = chainStep{}
 	maxLoad := s.getLoad(origin) - countMargin
-	s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool { return !n.IsHealthy || s.getLoad(n) >= maxLoad })
+	s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool {
+		return !n.IsHealthy || n.isBusy(maxCountMoveUtilization) || s.getLoad(n) >= maxLoad
+	})
 	for queue := []*node{origin}; len(queue) > 0; queue = queue[1:] {
 		n, load := queue[0], s.getLoad(queue[0])
 		if n != origin {
@@ -147,10 +150,10 @@ func (s *chainSearch) isInChain(g *group, n *node) bool {
 	return false
 }
 
-// visitTargets visits and returns the unvisited nodes below maxLoad that could take g from source.
+// visitTargets visits and returns the unvisited nodes with spare cores and less than maxLoad that could take g from source.
 func (s *chainSearch) visitTargets(g *group, source *node, maxLoad float64) (targets []*node) {
 	for _, n := range s.listTargets(g, s.unvisited) {
-		if s.getLoad(n) >= maxLoad || !s.canMove(g, source, n) {
+		if s.getLoad(n) >= maxLoad || n.isBusy(maxCountMoveUtilization) || !s.canMove(g, source, n) {
 			continue
 		}
 		if _, isVisited := s.steps[n]; !isVisited {

@@ -17,6 +17,8 @@ const (
 const (
 	minLeaderMoveUtilization  = 0.6
 	minReplicaMoveUtilization = 0.7
+	// A move costs its target CPU, so one that only evens the counts needs a target below maxCountMoveUtilization.
+	maxCountMoveUtilization = 0.5
 	// minBusyRate is the measured load below which a node is busy with something else, such as its heartbeats or an import.
 	minBusyRate = 10 * shardLoad
 )

@@ -50,6 +50,22 @@ func TestNodesThatAreBusyUnderALightLoadMoveNothing(t *testing.T) {
 	}
 }
 
+func TestCountsBecomeEvenOnlyWhenTheTargetsHaveSpareCores(t *testing.T) {
+	m := newModel(t, listRacks(6, 3), 8, 12, 3)
+	// Three splits leave the nodes of the first shard with three more replicas and leaders, but with no more load.
+	for range 3 {
+		first := m.shards[0]
+		m.applyDecision(Decision{Action: Split, Group: 1, FirstSlot: (first.firstSlot + first.lastSlot) / 2, Description: "split"})
+	}
+	m.uniformRate, m.MaySplit = 780_000, false
+	if m.run(20) > 0 {
+		t.Fatalf("%d leader moves and %d replica moves at the demands %.2f, expected none", m.leaderMoveCount, m.replicaMoveCount, m.computeDemands())
+	}
+	if m.uniformRate = 0; m.run(20) == 0 {
+		t.Fatal("the counts of an idle cluster stayed uneven")
+	}
+}
+
 func TestReplicasOfHotBooksMoveToIdleNodes(t *testing.T) {
 	m := newModel(t, listRacks(9, 3), 1, 36, 3)
 	m.addHotBooks(30_000)
@@ -302,7 +318,7 @@ func newLargeModel(t testing.TB) *model {
 func TestThousandNodesSettleAtALowerPeakWithFewCopies(t *testing.T) {
 	m := newLargeModel(t)
 	initialDemand := slices.Max(m.computeDemands())
-	m.settle(60)
+	m.settle(240)
 	if demand := slices.Max(m.computeDemands()); demand > 0.8*initialDemand || m.replicaMoveCount > 900 {
 		t.Fatalf("the highest demand of %.2f is %.2f after %d moves of 6,000 replicas", initialDemand, demand, m.replicaMoveCount)
 	}

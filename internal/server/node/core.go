@@ -96,6 +96,7 @@ type Core struct {
 	router    *routing.Router
 	host      *replica.Host
 	machineFS vfs.FS
+	growth    growthTracker
 
 	mutex    sync.Mutex
 	machines map[command.ShardID]*shardMachine
@@ -201,6 +202,10 @@ func encodeGenesis(settings *meridianv1.ClusterSettings) []byte {
 
 func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology) {
 	c.clock.SetMembership(buildClockMembership(state))
+	// The joins that form a cluster are no growth.
+	if isFormed := len(state.Groups[0].Placement) > 0; isFormed {
+		c.growth.recordNodeCount(len(state.Nodes), len(state.ListGroupPeers(c.options.NodeID)) > 0, c.options.Runtime.MonotonicTime())
+	}
 	if len(changes.Nodes) > 0 {
 		members := make([]relay.Member, len(state.Nodes))
 		for index, node := range state.Nodes {

@@ -22,7 +22,10 @@ type healthSource struct{ core *Core }
 
 func (s healthSource) GetSyncTime() time.Duration { return s.core.host.Status().SyncLatency }
 
-func (s healthSource) IsCatchingUp() bool { return s.core.agent.IsCatchingUp() }
+// IsCatchingUp also covers a node that waits for new ones to take a part of its load.
+func (s healthSource) IsCatchingUp() bool {
+	return s.core.agent.IsCatchingUp() || s.core.growth.isSaturatedDuringGrowth(s.core.options.Runtime.MonotonicTime())
+}
 
 func (s healthSource) ListApplyQueues() (queues []platform.Queue) {
 	s.core.mutex.Lock()

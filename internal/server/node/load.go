@@ -22,6 +22,7 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 	}
 	if c.options.MeasureLoad != nil {
 		c.options.MeasureLoad(report)
+		c.growth.recordUsage(report.Usage)
 	}
 }
 
