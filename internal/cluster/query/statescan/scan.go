@@ -61,16 +61,16 @@ func (s *Scan) ReadPage(cursor []byte, readRecords RecordReader) (batch *meridia
 		cursor = []byte{phaseAccounts}
 	}
 	p := &page{Reader: s.Rows, changes: s.changes, firstKey: cursor[1:], batch: &meridianv1.StateBatch{}}
-	switch phase := cursor[0]; {
-	case phase == phaseAccounts:
+	switch cursor[0] {
+	case phaseAccounts:
 		err = economy.ScanRows(p, s.Slots, p.newAccountVisitor())
-	case phase == phaseOrders:
+	case phaseOrders:
 		err = market.ScanOrders(p, s.Slots, func(order *meridianv1.OrderRow) {
 			p.addStoredRow(rowKey{kindOrder, order.Account, order.Id}, row{
 				amount: order.RemainingQuantity, asset: order.Commodity, side: order.Side, price: order.Price, expireTime: order.ExpireTime,
 			})
 		})
-	case phase == phaseChanges:
+	case phaseChanges:
 		return p.batch, s.addChangedRows(p), nil
 	default:
 		err = errors.New("the cursor of the scan is malformed")
