@@ -20,7 +20,7 @@ make that about 30. The path itself has three round trips and not two, since cli
 
 *Quiet* runs are `peak --stored-scale 0 --skip-verification` for 8 to 10 s on a 32-core AMD guest, 24 cores for the nodes, once each unless a cell has two figures. Equal runs differed by 2 to 5%. The guest's wakeups and
 disk requests are expensive: by the profile, a write to a peer cost about 40 µs and a sync over 100. *Paired* runs are two clusters at the same time on a busy Intel guest, which resolves about 1.5%.
-Nothing here ran on separate machines.
+Only the section on separate machines has figures from those.
 
 ## One write for each peer, two phases
 
@@ -67,7 +67,7 @@ The unit is now 990 µs.
 
 ## An early write of responses
 
-A second write for each batch, at the age that saves the most waiting by a histogram of the answers' ages, if three times the node's batches are within its limit. The estimate of a batch's latency may now reach 32 ms, so that
+A second write for each batch, at the age that saves the most waiting by a histogram of the answers' ages, if 2.25 times the node's batches are within its limit. The estimate of a batch's latency may now reach 32 ms, so that
 the slow answers still share one write. No answer waits over 24 ms.
 
 | Quiet, 12 nodes, `--scale 0.25 --rate 150000 --round-trip 3.5ms` | CPU, µs | Packets | p50; loot's p50, ms | The median's linger |
@@ -101,6 +101,20 @@ On the quiet guest at 100,000/s, with its cores nearly full, the 48 nodes had 2.
 
 A second level saves a tenth of the packets, and a fifth in the model of [docs/scale.md](../docs/scale.md#simulated-network), but adds a network delay and half a round to most hops. Relays therefore still start at 65 nodes.
 Their frames leave at a phase that differs between nodes, because aligned ones would wait for a whole round on each relay. Two such phases in a round gave a relayed model of 100 nodes 8.3 packets an action, against 5.6 before and 4.1 with one.
+
+## On separate machines
+
+Twelve machines with 48 shards, at a raw round trip of 3.4 to 5 ms with a p99 of 23 to 32, and with the other changes of this release:
+
+| Actions/s | p50; p99, ms | CPU, µs | Packets an action |
+|---|---|---|---|
+| 120,000, where clients still routed | 28; 95 | 237 | 2.6 |
+| 200,000 | 29; 58 | 168 | 1.07 |
+
+The routed batches raised the raw round trip to 8 ms. The cluster's limit is therefore 150,000 batches a second instead of 240,000, as [an earlier comparison](delta-bandwidth.md) had also found. The early write needed three times
+the batches within that limit, and now needs 2.25, so that 3,000 instances still get it. Neither change has been run on those machines.
+
+Six nodes on one machine have rounds of 4 ms. Their p99 at 60,000/s rose from between 14 and 17 ms to between 21 and 25, probably for that reason.
 
 ## What lost
 

@@ -21,7 +21,7 @@ func TestEarlyWriteFollowsTheAnswersOfOneConsensusRound(t *testing.T) {
 		"two groups":                 {14 * time.Millisecond, 26 * time.Millisecond, 3000, 16 * time.Millisecond},
 		"a stalled second group":     {14 * time.Millisecond, time.Minute, 3000, 16 * time.Millisecond},
 		"groups that are close":      {4 * time.Millisecond, 5 * time.Millisecond, 3000, 0},
-		"too many batches to afford": {14 * time.Millisecond, 26 * time.Millisecond, 4000, 0},
+		"too many batches to afford": {14 * time.Millisecond, 26 * time.Millisecond, 4500, 0},
 	} {
 		rate, totals := messageRate{getLimit: func() float64 { return 10_000 }}, &counters{}
 		for now := time.Second; now < 5*time.Second; now += time.Second {

@@ -12,14 +12,14 @@ const (
 	// node's CPU. Above it, packets delay each other by more than a forwarded call waits. See journal/routing.md.
 	maxBatchesPerProcessor = 3000
 	// maxClusterBatchRate bounds the sum over the nodes, because the clients' network carries it all, however many nodes there are.
-	maxClusterBatchRate = 240_000
+	maxClusterBatchRate = 150_000
 	// maxRoutedNodeCount is the size of the largest cluster in which clients route.
 	maxRoutedNodeCount = 64
 	// Answers linger from lingerRequestFactor times that rate of requests. One busy node makes all clients send whole batches,
 	// and the other nodes would then write most answers singly.
 	lingerRequestFactor = 1.2
 	// A batch gets an early write while earlyWriteBatchFactor times the rate of request batches is within the limit.
-	earlyWriteBatchFactor   = 3
+	earlyWriteBatchFactor   = 2.25
 	requestRateTimeConstant = 200 * time.Millisecond
 	// burstAllowance is the excess that is tolerated, as time at the limit. A stall is followed by such a burst.
 	burstAllowance     = 100 * time.Millisecond
