@@ -80,8 +80,8 @@ type loopStream struct {
 	connection *eventloop.Connection
 	exchange   exchange
 	cancel     context.CancelCauseFunc
-	// unwritten holds the responses that were taken from exchange but exceeded maxCycleOutputBytes.
-	unwritten []byte
+	// unwritten is the end of taken, the last output of exchange, that has exceeded maxCycleOutputBytes.
+	taken, unwritten []byte
 }
 
 func (s *loopStream) Prefetch() { cpucache.Prefetch(s) }
@@ -118,7 +118,8 @@ func (s *loopStream) HandleReadError(err error) {
 func (s *loopStream) HandleWritable() {
 	e, isFinished := &s.exchange, false
 	if len(s.unwritten) == 0 {
-		if s.unwritten, isFinished = e.takeOutput(); isFinished && len(s.unwritten) == 0 && !e.isPingPending.Load() {
+		s.taken, isFinished = e.takeOutput()
+		if s.unwritten = s.taken; isFinished && len(s.unwritten) == 0 && !e.isPingPending.Load() {
 			s.cancel(errExchangeFinished)
 			return
 		}
@@ -129,7 +130,12 @@ func (s *loopStream) HandleWritable() {
 		var batch []byte
 		batch, s.unwritten = splitBatch(s.unwritten, maxCycleOutputBytes)
 		e.gateway.counters.responseBatchCount.Add(1)
-		s.connection.Send(batch)
+		if s.connection.Send(batch); len(s.unwritten) == 0 {
+			if wire.ResetBuffer(s.taken) == nil { // Otherwise the exchange has kept it.
+				releaseOutput(s.taken)
+			}
+			s.taken = nil
+		}
 	}
 	if e.isPingPending.Swap(false) {
 		s.connection.Send(nil)

@@ -219,7 +219,8 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 		return
 	}
 	var storage [11]byte
-	e.output = wire.AppendElement(e.output, response, wire.AppendVarintField(storage[:0], tagField, tag))
+	const maxOverheadBytes = 2 * len(storage)
+	e.output = wire.AppendElement(growOutput(e.output, len(response)+maxOverheadBytes), response, wire.AppendVarintField(storage[:0], tagField, tag))
 	e.chargeLargeOutput()
 }
 
