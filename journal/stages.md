@@ -24,3 +24,8 @@ bytes when it proposes and when it has executed them, so no queue has state for 
 - A wait for a reservation, and the later rounds of a transaction with four steps, all count as `result`.
 - A stage between two machines includes the error of their clocks. The benchmark corrects a node's clock by the fastest of its requests to that node, which leaves at most half a round trip.
 - `request` and `response` each include the SDK, the kernel, the network and the wait for an event loop's cycle.
+
+## A fault
+
+The first runs on twelve machines had no breakdown. With several workers, the benchmark deleted the bots' files after their upload and before it read their events, and took a missing file for a killed bot. It now reads them first,
+and a report without stages says why.

@@ -47,16 +47,19 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	total.UnknownCount, total.BotCPUTime, total.RecordBytes = unknownCount, r.botUsage.cpuTime, measureDirectoryBytes(r.directories.records)
+	// With several workers, collectResults deletes the bots' files.
+	if err := r.stages.addBotEvents(r.listBots()); err != nil {
+		return nil, err
+	}
 	if err := r.collectResults(ctx, total); err != nil {
 		return nil, err
 	}
 	var report *Report
 	if r.workers.index == 0 {
 		report = r.buildReport(total, faultReports, status)
-		if err := r.stages.addBotEvents(r.listBots()); err != nil {
-			return nil, err
+		if report.Stages = r.stages.buildReport(r.startTime); report.Stages == nil {
+			report.StagesError = r.stages.explainMissingReport()
 		}
-		report.Stages = r.stages.buildReport(r.startTime)
 		if err := r.completeReport(ctx, report); err != nil {
 			return nil, err
 		}

@@ -36,6 +36,8 @@ func (r *Report) PrintCalls(output io.Writer) error {
 	fmt.Fprintln(table)
 	if r.Stages != nil {
 		r.Stages.printRows(table)
+	} else if r.StagesError != "" {
+		fmt.Fprintf(table, "No stages: %s\n", r.StagesError)
 	}
 	for _, name := range workload.SortKeys(r.ErrorCounts) {
 		fmt.Fprintf(table, "%d %s\n", r.ErrorCounts[name], name)

@@ -76,7 +76,8 @@ type Report struct {
 	*NotificationReport
 
 	// Stages is nil if no sampled action was answered.
-	Stages *StageReport `json:"stages,omitempty"`
+	Stages      *StageReport `json:"stages,omitempty"`
+	StagesError string       `json:"stages_error,omitempty"`
 
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`

@@ -53,7 +53,7 @@ func assertCorrect(t *testing.T, report *Report) {
 // assertStagesTimed fails if a stage that every action passes has lost its event.
 func assertStagesTimed(t *testing.T, report *Report) {
 	if report.Stages == nil {
-		t.Fatal("the report has no stages")
+		t.Fatalf("the report has no stages: %s", report.StagesError)
 	}
 	for _, name := range []string{"caller", "request", "gateway", "forwarding", "proposer", "sync", "execution", "result", "linger", "response"} {
 		if stages := report.Stages; stages.Median[name]+stages.Slowest[name] <= 0 {
@@ -74,7 +74,6 @@ func assertThrottleDelayedCalls(t *testing.T, report *Report) {
 }
 
 func assertPeakMix(t *testing.T, report *Report) {
-	assertStagesTimed(t, report)
 	offeredCount := report.OfferedPerSecond * report.DurationSeconds
 	for name, percent := range loadWorkload(t, "peak").Streams["peak"].Mix {
 		actual, expected := float64(report.ByAction[name].OfferedCount), offeredCount*percent/100
@@ -247,8 +246,8 @@ func TestNotificationsAreCompleteAfterMachineLoss(t *testing.T) {
 	}
 }
 
-func TestWorkersShareOneRun(t *testing.T) {
-	const workerCount = 3
+// runWorkers returns the report of each worker. A rate of 0 keeps that of the small workload.
+func runWorkers(t *testing.T, workerCount int, duration time.Duration, rate float64) []*Report {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	coordinatorAddress, err := localcluster.ReserveFreeAddress()
 	if err != nil {
@@ -257,7 +256,10 @@ func TestWorkersShareOneRun(t *testing.T) {
 	reports, errs := make([]*Report, workerCount), make([]error, workerCount)
 	var running sync.WaitGroup
 	for index := range workerCount {
-		options := newSmallOptions(t, "peak-uniform", 2*time.Second)
+		options := newSmallOptions(t, "peak-uniform", duration)
+		if rate != 0 {
+			options.Workload.Rate = rate
+		}
 		options.Remote = &Remote{
 			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses(),
 			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: coordinatorAddress,
@@ -268,7 +270,16 @@ func TestWorkersShareOneRun(t *testing.T) {
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
-	for _, report := range reports {
+	return reports
+}
+
+// At this rate, worker 0 samples about 20 actions.
+func TestStagesAreTimedWithSeveralWorkers(t *testing.T) {
+	assertStagesTimed(t, runWorkers(t, 2, 4*time.Second, 1500)[0])
+}
+
+func TestWorkersShareOneRun(t *testing.T) {
+	for _, report := range runWorkers(t, 3, 2*time.Second, 0) {
 		assertCorrect(t, report)
 		if math.Abs(report.OfferedPerSecond-240) > 12 {
 			t.Errorf("%g actions/s were offered, expected the 240 of all workers", report.OfferedPerSecond)

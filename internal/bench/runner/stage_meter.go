@@ -23,6 +23,32 @@ type stageMeter struct {
 	divisor tracing.Key
 	mutex   sync.Mutex
 	traces  map[tracing.Key]*tracing.Trace
+	// readError is that of the last failed request to a node.
+	readError error
+}
+
+func (m *stageMeter) setReadError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readError = err
+}
+
+// explainMissingReport says why no trace is complete.
+func (m *stageMeter) explainMissingReport() string {
+	var botCount, gatewayCount int
+	for _, trace := range m.traces {
+		if trace[tracing.StageResponse] != 0 {
+			botCount++
+		}
+		if trace[tracing.StageLinger] != 0 {
+			gatewayCount++
+		}
+	}
+	explanation := fmt.Sprintf("worker 0's bots timed %d actions and the gateways %d, but none of the run was timed by both", botCount, gatewayCount)
+	if m.readError != nil {
+		explanation += ": " + m.readError.Error()
+	}
+	return explanation
 }
 
 // addEvents adds encoded events from a clock that is clockOffset ahead of this machine's.
@@ -112,6 +138,7 @@ func (r *run) startStageMeter(ctx context.Context) (stop func(), err error) {
 				encoded, err := reader.readEvents(ctx)
 				if err != nil {
 					readCount = clockProbeCount
+					r.stages.setReadError(err)
 				}
 				r.stages.addEvents(encoded, reader.clockOffset)
 			}
