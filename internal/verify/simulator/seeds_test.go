@@ -8,7 +8,7 @@ package simulator
 import "testing"
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
-var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30, TargetFork: 40}
+var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: corruptMachinesSeedInterval, TargetFork: 40}
 
 // requiredCounts names what the quick seeds must reach, so that they cannot pass by doing nothing.
 var requiredCounts = map[Target][]string{

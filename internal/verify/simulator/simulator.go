@@ -37,6 +37,10 @@ const (
 	livenessTimeout = 60 * time.Second
 )
 
+// corruptMachinesSeedInterval selects the seeds of TargetLedger that start with corruptMachines. That fault needs a healthy
+// cluster without a state loss, which few seeds have after their first faults.
+const corruptMachinesSeedInterval = 31
+
 // Options selects one simulation.
 type Options struct {
 	Target Target
@@ -87,11 +91,13 @@ type simulation struct {
 	replicaCount, growthCount int
 	// hasUndecidedStart is drawn before the first event, so that a change of the simulated code does not change which seeds have one.
 	hasUndecidedStart bool
-	nodes             []*node
-	system            system
-	observer          *logObserver
-	durability        *durability.Checker
-	outputs           *durability.OutputChecker
+	// startsWithCorruptMachines makes corruptMachines the first fault.
+	startsWithCorruptMachines bool
+	nodes                     []*node
+	system                    system
+	observer                  *logObserver
+	durability                *durability.Checker
+	outputs                   *durability.OutputChecker
 
 	hasEndedFaults   bool
 	counts           map[string]int
@@ -108,6 +114,7 @@ func Run(options Options) (result Result, violation error) {
 		s.addNode(platform.NodeID(index + 1))
 	}
 	s.hasUndecidedStart = options.Target == TargetLedger && s.DrawChance(undecidedStartProbability)
+	s.startsWithCorruptMachines = options.Target == TargetLedger && options.Seed%corruptMachinesSeedInterval == 0
 	run := s.runPhases
 	switch options.Target {
 	case TargetFork:
@@ -150,6 +157,9 @@ func (s *simulation) runPhases() {
 		return
 	}
 	s.system.startClients()
+	if s.startsWithCorruptMachines && !s.RunUntil(s.hasFailed, time.Second) {
+		injector.corruptMachines(s.nodes[0])
+	}
 	if ledger, isLedger := s.system.(*ledgerSystem); isLedger {
 		ledger.scheduleMemoryDamage()
 	}
