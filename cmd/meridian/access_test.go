@@ -143,10 +143,15 @@ func TestMintQuotaIsSharedByConnectionsAndExemptsRetries(t *testing.T) {
 		t.Fatal(err)
 	}
 	credentials.Addresses = credentials.Addresses[:1]
-	if err := credentials.Save(path); err != nil {
-		t.Fatal(err)
+	dialFirstNode := func() *client.Client {
+		ledger, err := client.Dial(t.Context(), client.Options{Credentials: credentials, DisableRouting: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(ledger.Close)
+		return ledger
 	}
-	first, second, mint := r.dialLedger(path), r.dialLedger(path), newMint(7, 100)
+	first, second, mint := dialFirstNode(), dialFirstNode(), newMint(7, 100)
 	expected := r.expectCode(first, mint, meridianv1.Code_CODE_OK)
 	r.expectCode(second, newMint(7, 100), meridianv1.Code_CODE_QUOTA_EXCEEDED)
 	r.expectCode(second, newLoot(6), meridianv1.Code_CODE_QUOTA_EXCEEDED)

@@ -115,8 +115,8 @@ func TestSaturatedNodesThatCountAsSlowStillGiveUpHalfAShard(t *testing.T) {
 		m.addNode(location, 1)
 		m.Nodes[index].IsHealthy = false
 	}
-	if m.settle(30); len(m.shards) < 2 || slices.Min(m.computeDemands()) == 0 {
-		t.Fatalf("%d shards and the demands %.2f, expected a split and no idle node", len(m.shards), m.computeDemands())
+	if m.settle(30); len(m.shards) != 6 || slices.Min(m.computeDemands()) == 0 {
+		t.Fatalf("%d shards and the demands %.2f, expected one shard for each of the 6 nodes and no idle node", len(m.shards), m.computeDemands())
 	}
 }
 

@@ -155,7 +155,7 @@ func TestLeadersLeaveASlowDisk(t *testing.T) {
 		}
 	}
 	// The verdict holds for 10 s, whatever the settle time is.
-	c.waitForLoads(17*time.Second, repeatCount(6, 3), repeatCount(2, 3))
+	c.waitForLoads(11*time.Second, repeatCount(6, 3), repeatCount(2, 3))
 }
 
 func newCredentialRequest(id uint64, revoked bool) *meridianv1.TopologyRequest {

@@ -108,6 +108,21 @@ func TestLeadersLeaveThrottledNodeWithoutController(t *testing.T) {
 	}
 }
 
+func TestLeadersLeaveASlowDiskPromptly(t *testing.T) {
+	for _, syncLatency := range []time.Duration{120 * time.Millisecond, 200 * time.Millisecond} {
+		c := startClusterWithHealthTables(t, 3, 6)
+		id := uint32(c.nodes[1].agent.localLeader)%3 + 1
+		c.nodes[id].Disk().SyncLatency = syncLatency
+		// Each credential is a write to every node's log.
+		for index := range 120 {
+			c.Schedule(time.Duration(index)*10*time.Millisecond, func() {
+				c.nodes[id].agent.SendRequest(0, newCredentialRequest(uint64(index+1), false), time.Second, func(*meridianv1.TopologyResponse, error) {})
+			})
+		}
+		c.expectEvacuation(id, 1200*time.Millisecond, 5*time.Second)
+	}
+}
+
 func TestNoLeaderMovesIfAllNodesAreThrottled(t *testing.T) {
 	c := startClusterWithHealthTables(t, 3, 6)
 	for id := range uint32(3) {
@@ -132,5 +147,21 @@ func TestReturnedNodeLeadsOnceItMatchesPeersUnlessItFlaps(t *testing.T) {
 			t.Fatalf("isFirstReturn %t: leading before the settle time is %t", isFirstReturn, hasLed)
 		}
 		c.waitForLoads(5*time.Second, repeatCount(6, 3), repeatCount(2, 3))
+	}
+}
+
+// A node without a shard has an idle disk, beside which every busy one would count as slow.
+func TestNodesWithoutShardsAreNoPeersOfTheHealthTable(t *testing.T) {
+	p := newTestPlanner(t, 7, 7, 1, 3)
+	p.plan()
+	hosts := ListHosts(p.Shards()[0])
+	for id := platform.NodeID(1); id <= 7; id++ {
+		var expected []platform.NodeID
+		if slices.Contains(hosts, id) {
+			expected = slices.DeleteFunc(slices.Sorted(slices.Values(hosts)), func(host platform.NodeID) bool { return host == id })
+		}
+		if peers := p.ListShardPeers(id); !slices.Equal(peers, expected) {
+			t.Errorf("node %d has the peers %v, expected %v", id, peers, expected)
+		}
 	}
 }

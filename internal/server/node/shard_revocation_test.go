@@ -57,7 +57,7 @@ func TestRevocationFailsWhileAShardIsCutOffFromTheTopologyGroup(t *testing.T) {
 	c.check(revokeUntil(""))
 	for _, node := range c.Nodes() {
 		credentials.Addresses = []string{node.ClientAddress}
-		ledger, err := client.Dial(c.ctx, client.Options{Credentials: credentials})
+		ledger, err := client.Dial(c.ctx, client.Options{Credentials: credentials, DisableRouting: true})
 		if err == nil {
 			_, err = ledger.Call(c.ctx, client.NewTransaction(client.Party{Account: 1}, "grant").MintMoney(1, currency, 1).Request())
 			ledger.Close()
