@@ -78,3 +78,12 @@ because a node with slow processors is saturated too; that form was not measured
 
 **The target of 1.7 is missed**, although the placement ends even. The six nodes were still overloaded. Refusing the excess costs them CPU, and six shards have more transactions across shards than three; neither cost was measured.
 On a busy machine, with one core each and 90,000 actions/s offered, six nodes committed nearly all of it in two runs, against about 50,000 and 60,000 before.
+
+## A light load kept the leaders uneven
+
+`TestRollingUpgradeKeepsEveryPromise` once waited in vain for every node to lead a shard. All four nodes used about 3% of their cores. Node 2 followed all four shards
+and led none, and node 1 led both of its two. A move for the counts must lower the load, and node 2's work as a follower made its load the higher one.
+
+That condition exists so that a move for the counts cannot cause one for load, which would undo it. Dropping it for every idle source would allow that cycle, so it was not
+tried. Instead the planner ignores the rates while no node could be busy under any placement: the whole cluster has less than `minBusyRate`, or uses less than 40% of its
+smallest node's cores. The test was not changed.

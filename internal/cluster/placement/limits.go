@@ -19,6 +19,8 @@ const (
 	minReplicaMoveUtilization = 0.7
 	// A move costs its target CPU, so one that only evens the counts needs a target below maxCountMoveUtilization.
 	maxCountMoveUtilization = 0.5
+	// maxLightUtilization is the share of the smallest node's cores below which the work of a whole cluster is a light load.
+	maxLightUtilization = 0.4
 	// minBusyRate is the measured load below which a node is busy with something else, such as its heartbeats or an import.
 	minBusyRate = 10 * shardLoad
 )

@@ -342,3 +342,23 @@ func BenchmarkPlanUnderLoad(b *testing.B) {
 		Plan(m.Cluster)
 	}
 }
+
+func TestLightLoadLeavesEvenLeaderCounts(t *testing.T) {
+	for _, rate := range []float64{1000, 5000} {
+		cluster := Cluster{ReplicaCount: 3}
+		for index, rack := range []string{"a", "b", "c", "a"} {
+			cluster.Nodes = append(cluster.Nodes, Node{ID: uint32(index + 1), Rack: rack, IsActive: true, IsHealthy: true, CanTakeReplicas: true, CoreCount: 32, BusyCores: 1})
+		}
+		// Node 2 follows every shard and leads none. Node 1 leads both of its shards.
+		for index, nodes := range [][]uint32{{1, 2, 3}, {1, 2, 3}, {3, 2, 4}, {4, 2, 3}} {
+			g := Group{ID: uint32(index + 1), Leader: nodes[0], IsMovable: true, IsInPlace: true, Load: Load{CommandRate: rate, SustainedRate: rate}}
+			for _, id := range nodes {
+				g.Replicas = append(g.Replicas, Replica{Node: id, IsCurrent: true})
+			}
+			cluster.Groups = append(cluster.Groups, g)
+		}
+		if decisions := Plan(cluster); len(decisions) != 1 || decisions[0].Nodes[0] != 2 {
+			t.Errorf("decisions %+v at %v commands a second, expected that node 2 gets a leader", decisions, rate)
+		}
+	}
+}

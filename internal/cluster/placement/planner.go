@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -24,7 +25,7 @@ type node struct {
 	Node
 	// rack and site are equal for equal names. siteRank is the site's index in Cluster.LeaderSites, or the length of that.
 	rack, site, siteRank int
-	// loadFactor is the mean core count divided by the node's.
+	// loadFactor is the mean core count divided by the node's, or 0 while the cluster has a light load.
 	loadFactor                float64
 	shards                    []*group
 	leaderCount               int
@@ -48,9 +49,12 @@ type replica struct {
 func newPlanner(cluster Cluster) *planner {
 	p := &planner{Cluster: cluster, nodes: make([]*node, len(cluster.Nodes)), groups: make([]*group, len(cluster.Groups)), minLoadFactor: 1}
 	racks, meanCoreCount := map[string]int{}, getMeanCoreCount(cluster.Nodes)
+	isLight := hasLightLoad(cluster)
 	for index, input := range cluster.Nodes {
 		n := &node{Node: input, rack: internName(racks, input.Rack), loadFactor: 1}
-		if n.CoreCount > 0 {
+		if isLight {
+			n.loadFactor = 0
+		} else if n.CoreCount > 0 {
 			n.loadFactor = meanCoreCount / float64(n.CoreCount)
 		}
 		p.minLoadFactor = min(p.minLoadFactor, n.loadFactor)
@@ -73,6 +77,21 @@ func newPlanner(cluster Cluster) *planner {
 	}
 	p.sortCandidates()
 	return p
+}
+
+// hasLightLoad reports whether no node would be busy even with all the work of the cluster. Only the counts matter then, and no
+// move for them can cause one for load.
+func hasLightLoad(cluster Cluster) bool {
+	totalRate, busyCores, minCoreCount := 0.0, 0.0, math.Inf(1)
+	for _, g := range cluster.Groups {
+		totalRate += max(g.Load.CommandRate, g.Load.SustainedRate) + g.Load.getLeaderRate()
+	}
+	for _, n := range cluster.Nodes {
+		if busyCores += n.BusyCores; n.CoreCount > 0 {
+			minCoreCount = min(minCoreCount, float64(n.CoreCount))
+		}
+	}
+	return totalRate < minBusyRate || busyCores > 0 && busyCores < maxLightUtilization*minCoreCount
 }
 
 func getMeanCoreCount(nodes []Node) float64 {
