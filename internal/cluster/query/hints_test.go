@@ -65,3 +65,44 @@ func TestGetItemCorrectsAnOutdatedHint(t *testing.T) {
 		cluster.Commit(newTransaction(owner, "give").MoveItem(owner, itemID, client.Destination{Account: owner + 1}).Request())
 	}
 }
+
+// delayedIndex commits a transaction between the read of a book and the concurrent read of the order index.
+type delayedIndex struct {
+	*querytest.Cluster
+	commit func()
+}
+
+func (d *delayedIndex) Submit(calls []routing.Call) {
+	if commit := d.commit; commit != nil && len(calls) > 1 {
+		d.commit = nil
+		book := &forwardedReply{call: calls[1], done: make(chan struct{})}
+		call := calls[1]
+		call.Sink = book
+		d.Cluster.Submit([]routing.Call{call})
+		<-book.done
+		commit()
+		calls = calls[:1]
+	}
+	d.Cluster.Submit(calls)
+}
+
+type forwardedReply struct {
+	call routing.Call
+	done chan struct{}
+}
+
+func (f *forwardedReply) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	f.call.Sink.DeliverReply(token, status, payload)
+	close(f.done)
+}
+
+func TestListOrdersHasAnOrderPlacedBetweenItsReads(t *testing.T) {
+	cluster := querytest.Start(t, 2)
+	cluster.Commit(newTransaction(1, "fund").MintMoney(1, 1, 100).Request())
+	placeBids(cluster, 1, 1, 1)
+	service := query.NewService(&delayedIndex{Cluster: cluster, commit: func() { placeBids(cluster, 1, 1, 1) }}, cluster.GetRuntime())
+	response := service.Handle(cluster.NewContext(), &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: 1}}})
+	if books := response.GetOrders().GetBooks(); len(books) != 1 || len(books[0].Book.Orders) != 2 {
+		t.Fatalf("response %v, expected one book with 2 orders", response)
+	}
+}

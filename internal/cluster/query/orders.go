@@ -18,7 +18,8 @@ func (s *Service) listOrders(ctx context.Context, request *meridianv1.ListOrders
 	if err != nil {
 		return err
 	}
-	expectedReads, _ := planBookReads(request, hints[0].Read.Accounts[0])
+	hint := hints[0].Read.Accounts[0]
+	expectedReads, _ := planBookReads(request, hint)
 	if len(expectedReads) >= maxConcurrentShardCount {
 		expectedReads = nil
 	}
@@ -28,7 +29,9 @@ func (s *Service) listOrders(ctx context.Context, request *meridianv1.ListOrders
 	}
 	view, books := responses[0].Read.Accounts[0], responses[1:]
 	reads, isPaged := planBookReads(request, view)
-	if !slices.EqualFunc(reads, expectedReads, (*meridianv1.Read).EqualVT) {
+	// A book may have been read before the index, and then lacks an order that is in view but not in hint.
+	hasSameOrders := slices.EqualFunc(view.Orders, hint.Orders, (*meridianv1.OrderReference).EqualVT)
+	if !hasSameOrders || !slices.EqualFunc(reads, expectedReads, (*meridianv1.Read).EqualVT) {
 		if books, err = s.readBooks(ctx, reads); err != nil {
 			return err
 		}
