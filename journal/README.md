@@ -85,6 +85,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 ## Overload and partial failures
 
 - [Clients follow the cluster](client-steering.md)
+- [100,000 instances](many-instances.md)
 - [One admission controller](admission.md)
 - [The oldest request first, or a refusal at once](oldest-first.md)
 - [One tree of reservations](reservation-tree.md)
