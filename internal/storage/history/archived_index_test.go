@@ -379,3 +379,19 @@ func TestMergeOfADamagedArchivedRunHoldsBackNoDeletion(t *testing.T) {
 		t.Fatalf("the archive returned %v and left %v, expected a damaged object and at most %d segments", err, f.listFileNames(), maxSegmentCount)
 	}
 }
+
+func TestJobOfAFormerLeaderEndsOnceItsReceiptsAreDeleted(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10, 8<<10)
+	replicas.grow(2, 500)
+	log := replicas[1].log
+	if log.archiveProgress.firstReceipt.Load() == 0 {
+		t.Fatal("firstReceipt is 0, expected that receipts were deleted")
+	}
+	// An outage of the store has held this job at its first segment while the next leader archived a shorter run.
+	endSegment := log.getArchiveManifest().getCatalogedPageCount()/log.segments.pagesPerSegment + 1
+	job := log.addIndexJob(0, makeAddress(endSegment*log.segments.pagesPerSegment, 0))
+	job.catalogBuilder = catalogBuilder{endSegment: endSegment}
+	if _, err := log.advanceIndex(); err != nil || slices.Contains(log.archiveProgress.index.jobs, job) {
+		t.Fatalf("advanceIndex returned %v, expected no error and the removal of the job", err)
+	}
+}

@@ -65,7 +65,12 @@ func (l *Log) advanceIndex() (hasAdvanced bool, err error) {
 		return false, nil
 	}
 	archiver, manifest := &l.archiveProgress.index, l.getArchiveManifest()
-	l.removeIndexJobs(func(job *indexJob) bool { return !manifest.acceptsRun(job.output) })
+	firstReceipt := l.archiveProgress.firstReceipt.Load()
+	l.removeIndexJobs(func(job *indexJob) bool {
+		// Another leader's run has replaced the receipts that the job has yet to read.
+		lacksReceipts := job.writer == nil && job.catalogBuilder.nextSegment < firstReceipt
+		return lacksReceipts || !manifest.acceptsRun(job.output)
+	})
 	l.startIndexAppend(manifest)
 	l.startArchivedMerge()
 	var proposal *archivedRun
