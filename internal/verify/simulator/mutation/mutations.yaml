@@ -731,8 +731,8 @@
 - name: trust-the-books-of-a-hint
   test: TestListOrdersCorrectsAnOutdatedHint
   file: internal/cluster/query/orders.go
-  original: "if !slices.EqualFunc("
-  mutated: "if false && !slices.EqualFunc("
+  original: "if !hasSameOrders || !slices.EqualFunc("
+  mutated: "if false && !hasSameOrders && !slices.EqualFunc("
 - name: serve-every-read-as-a-hint
   test: TestOnlyAHintIsServedWithoutAMajority
   file: internal/cluster/shardserver/proposer.go
