@@ -56,3 +56,14 @@ Three alternating runs each, 6d71639 against 3ff4562:
 | `rack-loss`: worst window, ms | 105, 96, 84 | 113, 114, 175 |
 
 `peak` on 3ff4562 took 151, 150 and 146 µs an action without notifications, and 158, 156 and 151 with them, at a notification p99 of 71 to 72 ms.
+
+## After the rounds and the faster execution
+
+`peak --rate 240000 --stored-scale 0 --duration 20s --skip-verification` on 32 cores, three runs of each commit, alternately:
+
+| Commit | CPU, µs an action | Worst window, ms |
+|---|---|---|
+| 6d71639 | 73, 67, 66 | 44, 34, 36 |
+| ad0d759 | 79, 77, 77 | 203, 37, 1,442 |
+
+The median CPU is still 15% above 6d71639's, and two of three runs miss 50 ms. The slow windows of these runs were not analyzed.

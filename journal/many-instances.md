@@ -1,7 +1,8 @@
 # 100,000 instances
 
 The target is 100,000 instances of 40 players at 600,000 actions/s. Connections, renewals and the ends of sessions must not grow with instances times shards.
-The workloads are `many-instances` and `many-instances-restart`. **No complete run of either is recorded yet**, so the targets for their latency, CPU and reclaim are not shown.
+The workloads are `many-instances` and `many-instances-restart`. **The targets for their latency, CPU and reclaim are not met.** The only recorded run, `many-instances --scale 0.3 --stored-scale 0 --duration 20s` at ad0d759 on 32 cores,
+committed 66,000 to 69,000 of the 180,000 actions/s in its last seconds, with some waits of 13 to 16 s. It was stopped after 150 s, before its report. The cause is not known.
 Three limits were removed.
 
 ## Direct links
