@@ -17,7 +17,7 @@ import (
 func (l *ledgerSystem) verify() {
 	if l.hasUndecidedStart {
 		l.runUndecidedStart()
-	} else if l.DrawChance(lastingCutProbability) {
+	} else if l.DrawChance(lastingCutProbability / (1 - undecidedStartProbability)) {
 		l.runLastingCut()
 	}
 	l.isVerifying = true
