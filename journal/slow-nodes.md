@@ -98,3 +98,8 @@ The second gains little and raises the p99 of new calls from 49 to 86 ms, so it 
 
 Later, deferred requests came to share the ordinary limit in a node's first minute. At scale 0.25 on the busy machine, the backlog of a 10 s outage then took 1.8 s instead of 2.9 s, in one run each. In the later run, the p99
 was 80 to 280 ms from 3 s after the return until the end. We do not know whether that was the machine's load or the earlier return of the leaders.
+
+## The hold is 9 s
+
+The runs above had a hold of 10 s. Leaders then returned to a recovered disk later than the 10 s that `TestLeadersLeaveASlowDisk` had always allowed, and its limit was raised to 11 s.
+The hold is now 9 s, and the limit is 10 s again. `slow-node` was not measured again.

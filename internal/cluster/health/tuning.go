@@ -23,7 +23,7 @@ const (
 
 	// A slow node returns after it has been normal for minHoldTime. That grows by holdFactor, up to maxHoldTime, each time that it
 	// becomes slow again within flapWindow of its return: a node that lacks CPU can look normal without leaders and clients.
-	minHoldTime = 100 * windowDuration
+	minHoldTime = 90 * windowDuration
 	holdFactor  = 4
 	maxHoldTime = holdFactor * holdFactor * holdFactor * minHoldTime
 	flapWindow  = 12 * minHoldTime

@@ -95,7 +95,7 @@ func TestHoldGrowsWithEachRelapse(t *testing.T) {
 	}
 	j.runUntil(true, Delays{}, fastPeers)
 	relapse()
-	if expected := []time.Duration{10 * time.Second, 40 * time.Second, 160 * time.Second, maxHoldTime, maxHoldTime, 10 * time.Second}; !slices.Equal(holdTimes, expected) {
+	if expected := []time.Duration{9 * time.Second, 36 * time.Second, 144 * time.Second, maxHoldTime, maxHoldTime, 9 * time.Second}; !slices.Equal(holdTimes, expected) {
 		t.Errorf("the hold times are %v, expected %v", holdTimes, expected)
 	}
 }

@@ -154,8 +154,7 @@ func TestLeadersLeaveASlowDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// The verdict holds for 10 s, whatever the settle time is.
-	c.waitForLoads(11*time.Second, repeatCount(6, 3), repeatCount(2, 3))
+	c.waitForLoads(10*time.Second, repeatCount(6, 3), repeatCount(2, 3))
 }
 
 func newCredentialRequest(id uint64, revoked bool) *meridianv1.TopologyRequest {
