@@ -34,3 +34,15 @@ window had a p99 of 35 ms, no session was lost, and the checker passed 958,010 s
 - The old binary restored a backup from after the switch without an error, because no cut recorded its version. The scenario's last step showed it.
 - An old binary that replays to a time read that time from entries that it does not know, and could have stopped early without an error. Reading the code showed it. It now fails on such an entry.
 - A later change made nodes refuse a certificate without a formation. The probe for an earlier release used that check, and so found none. The tests that build the released binaries showed it.
+
+## A binary runs at every version from 4
+
+The first rule was that a binary runs at its own version and the one before. With version 6, a stopped cluster of 3ff4562 would then have refused to start, although the data of every release must open in every later one.
+
+| option | cost |
+|---|---|
+| Refuse, and name the release to install first | An operator needs an old binary to open old data |
+| A migration with all nodes stopped, as for the first three releases | A second path to test, which must detect that no old node runs, and a planned stop |
+| Keep writing version 4 (chosen) | The eight conditions on version 5 stay, and CI upgrades from one more release |
+
+`finalize-upgrade` then goes from 4 to 6 in one switch, since every condition is "at least this version".

@@ -12,12 +12,15 @@ const (
 	FirstRolling Version = 4
 	// Version5 is the first version after FirstRolling.
 	Version5 Version = 5
+	// Version6 is the version after Version5.
+	Version6 Version = 6
 	// released is the version of this source tree: the last row of table.
-	released Version = 5
+	released Version = 6
 	// Latest is the newest version that this binary reads and writes. A new cluster starts at it.
 	Latest = released + syntheticCount
-	// Oldest is the oldest version that this binary writes. It reads the stored data of all earlier ones.
-	Oldest = max(FirstRolling, Latest-1)
+	// Oldest is the oldest version that this binary writes. It reads the stored data of all earlier ones. Raising it needs a
+	// migration for clusters below it, whose nodes refuse to start: see journal/cluster-version.md.
+	Oldest = FirstRolling
 	// HasSynthetic is true in a build with the tag nextversion, whose Latest is a version that exists only to test upgrades.
 	// In a release, the compiler removes the code that depends on it.
 	HasSynthetic = syntheticCount > 0
@@ -43,7 +46,8 @@ var table = [released + 1]Formats{
 	2: {Protocol: 3, Entry: 3, Checkpoint: 3, Backup: 1},          // a3c38c8
 	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2}, // 6d71639
 	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3}, // 3ff4562
-	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3},
+	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3}, // 1093685
+	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

@@ -99,9 +99,13 @@ func (s State) listUnpreparedNodes(getReport func(node uint32) *meridianv1.NodeR
 // addUpgradeWarnings names the next step of an upgrade that is in progress.
 func (b *statusBuilder) addUpgradeWarnings() {
 	active, required := b.state.Active(), b.state.Required()
+	target := uint32(active) + 1
+	for _, node := range b.status.Nodes {
+		target = max(target, node.Binary.GetLatestVersion())
+	}
 	var olderNodes []uint32
 	for _, node := range b.status.Nodes {
-		if node.Binary.GetLatestVersion() <= uint32(active) {
+		if node.Binary.GetLatestVersion() < target {
 			olderNodes = append(olderNodes, node.Id)
 		}
 		if node.Binary == nil && b.state.ActiveVersion == 0 {
@@ -114,8 +118,8 @@ func (b *statusBuilder) addUpgradeWarnings() {
 			b.addWarning("the switch to cluster version %d waits for nodes %v to store it: start them with the new binary, or remove them", required, nodes)
 		}
 	case len(olderNodes) == 0:
-		b.addWarning("all nodes support cluster version %d: run `meridian finalize-upgrade`, after which they cannot return to version %d", active+1, active)
+		b.addWarning("all nodes support cluster version %d: run `meridian finalize-upgrade`, after which they cannot return to version %d", target, active)
 	case len(olderNodes) < len(b.status.Nodes):
-		b.addWarning("an upgrade is in progress: nodes %v do not support cluster version %d yet", olderNodes, active+1)
+		b.addWarning("an upgrade is in progress: nodes %v do not support cluster version %d yet", olderNodes, target)
 	}
 }

@@ -11,6 +11,8 @@ const (
 	EntryVersion4 byte = 4
 	// EntryVersion5 is the version of the fourth release, 3ff4562, and of new entries until an upgrade from it is finalized.
 	EntryVersion5 byte = 5
-	// EntryVersion6 is the version of new entries.
+	// EntryVersion6 is the version of the fifth release, 1093685, and of new entries until an upgrade from it is finalized.
 	EntryVersion6 byte = 6
+	// EntryVersion7 is the version of new entries.
+	EntryVersion7 byte = 7
 )

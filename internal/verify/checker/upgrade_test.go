@@ -122,9 +122,8 @@ func requireRefusalOfMixedReleases(t *testing.T, cluster *localcluster.Cluster, 
 	}
 }
 
-// rollingReleases lists the released commits from which this one can be installed node by node: those with the same cluster
-// version, or the one before it.
-var rollingReleases = []string{"3ff4562"}
+// rollingReleases lists the released commits from which this one can be installed node by node.
+var rollingReleases = []string{"3ff4562", "1093685"}
 
 func TestRollingUpgradeFromEachReleaseKeepsEveryPromise(t *testing.T) {
 	for _, commit := range rollingReleases {
