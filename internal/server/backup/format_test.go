@@ -23,6 +23,7 @@ var storedReleases = []storedRelease{
 	{"testdata/a3c38c8", "testdata/continuous-a3c38c8", "testdata/exchanges-a3c38c8.gob.gz"},
 	{"testdata/6d71639", "testdata/continuous-6d71639", "testdata/exchanges-6d71639.gob.gz"},
 	{"testdata/3ff4562", "testdata/continuous-3ff4562", "testdata/exchanges-3ff4562.gob.gz"},
+	{"testdata/1093685", "testdata/continuous-1093685", "testdata/exchanges-1093685.gob.gz"},
 }
 
 var shouldWriteBackup = flag.Bool("write-backup", false, "replace the last of storedReleases with backups by this build")

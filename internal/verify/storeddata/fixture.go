@@ -16,7 +16,7 @@ import (
 )
 
 // ReleasedVersions has the version of the log entries of each release, which names the files of its data.
-var ReleasedVersions = []byte{2, 3, 4, 5}
+var ReleasedVersions = []byte{2, 3, 4, 5, 6}
 
 // Log holds the committed entries of one shard.
 type Log struct {
