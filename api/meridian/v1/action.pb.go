@@ -1920,7 +1920,7 @@ func (x *Return) GetRelease() bool {
 	return false
 }
 
-// PlaceOrder places a limit order for the actor. Markets trade in currency 1.
+// PlaceOrder places a limit order for the actor, in the book of market and commodity. Markets trade in currency 1.
 //
 // A buy needs price * quantity in the wallet. A sell draws from the stack item_id, which must have the
 // commodity's type, no attributes and no contents. Matching is by price, then time, at the resting
@@ -1955,8 +1955,9 @@ type PlaceOrder struct {
 	// If not 0, an item of the actor other than item_id; CODE_ITEM_NOT_OWNED if the actor lacks it. All goods that the
 	// order buys or gets back, also in the actor's own actions, then become payable to that container. A settlement puts
 	// them into it as a new stack. It puts them at the top level instead if by then the account lacks the container, the
-	// container has depth 8, or it is checked out, even under a lease whose session was revoked during the settlement.
+	// container has depth 8, or, only in market 0, it is checked out, even under a lease whose session was revoked during the settlement.
 	DeliveryContainerId uint64 `protobuf:"varint,11,opt,name=delivery_container_id,json=deliveryContainerId,proto3" json:"delivery_container_id,omitempty"`
+	Market              uint32 `protobuf:"varint,12,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2068,6 +2069,13 @@ func (x *PlaceOrder) GetDeliveryContainerId() uint64 {
 	return 0
 }
 
+func (x *PlaceOrder) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
 // CancelOrders cancels the actor's open orders in one book and returns their unfilled remainders.
 // It is rejected if a listed order is not open. With all, it cancels the oldest 20,000.
 type CancelOrders struct {
@@ -2075,6 +2083,7 @@ type CancelOrders struct {
 	Commodity     uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
 	OrderIds      []uint64               `protobuf:"varint,2,rep,packed,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`
 	All           bool                   `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
+	Market        uint32                 `protobuf:"varint,4,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2130,6 +2139,13 @@ func (x *CancelOrders) GetAll() bool {
 	return false
 }
 
+func (x *CancelOrders) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
 // AmendOrder sets an open order's price, and lowers its remainder to quantity if it is larger. At
 // the same price the order keeps its priority; otherwise it is matched like a new order.
 type AmendOrder struct {
@@ -2141,7 +2157,8 @@ type AmendOrder struct {
 	// The most that a buy at a higher price may draw from the wallet, which must hold this amount.
 	AdditionalFunds int64 `protobuf:"varint,5,opt,name=additional_funds,json=additionalFunds,proto3" json:"additional_funds,omitempty"`
 	// As in PlaceOrder. The wallet must hold it on top of additional_funds.
-	MaxBrokerFee  int64 `protobuf:"varint,6,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
+	MaxBrokerFee  int64  `protobuf:"varint,6,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
+	Market        uint32 `protobuf:"varint,7,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2214,6 +2231,13 @@ func (x *AmendOrder) GetAdditionalFunds() int64 {
 func (x *AmendOrder) GetMaxBrokerFee() int64 {
 	if x != nil {
 		return x.MaxBrokerFee
+	}
+	return 0
+}
+
+func (x *AmendOrder) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -2347,6 +2371,7 @@ type HaltBook struct {
 	Commodity     uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
 	Halted        bool                   `protobuf:"varint,2,opt,name=halted,proto3" json:"halted,omitempty"`
 	Note          string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Market        uint32                 `protobuf:"varint,4,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2402,6 +2427,13 @@ func (x *HaltBook) GetNote() string {
 	return ""
 }
 
+func (x *HaltBook) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
 // SetBookFees replaces the fees of a book, also for the later fills of its resting orders. Only an operator may send it.
 type SetBookFees struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2409,6 +2441,7 @@ type SetBookFees struct {
 	// Unset restores the default.
 	Fees          *BookFees `protobuf:"bytes,2,opt,name=fees,proto3" json:"fees,omitempty"`
 	Note          string    `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Market        uint32    `protobuf:"varint,4,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2495,13 @@ func (x *SetBookFees) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *SetBookFees) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
 }
 
 // ActionResult is the result of a committed action.
@@ -2814,7 +2854,7 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\"=\n" +
 	"\x06Return\x12\x19\n" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\x85\x03\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\x9d\x03\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12%\n" +
@@ -2830,11 +2870,13 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x0emax_broker_fee\x18\t \x01(\x03R\fmaxBrokerFee\x12\x1a\n" +
 	"\bmetadata\x18\n" +
 	" \x01(\fR\bmetadata\x122\n" +
-	"\x15delivery_container_id\x18\v \x01(\x04R\x13deliveryContainerId\"[\n" +
+	"\x15delivery_container_id\x18\v \x01(\x04R\x13deliveryContainerId\x12\x16\n" +
+	"\x06market\x18\f \x01(\rR\x06market\"s\n" +
 	"\fCancelOrders\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x1b\n" +
 	"\torder_ids\x18\x02 \x03(\x04R\borderIds\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\"\xc8\x01\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\x12\x16\n" +
+	"\x06market\x18\x04 \x01(\rR\x06market\"\xe0\x01\n" +
 	"\n" +
 	"AmendOrder\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x19\n" +
@@ -2842,22 +2884,25 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x05price\x18\x03 \x01(\x03R\x05price\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12)\n" +
 	"\x10additional_funds\x18\x05 \x01(\x03R\x0fadditionalFunds\x12$\n" +
-	"\x0emax_broker_fee\x18\x06 \x01(\x03R\fmaxBrokerFee\"\x8a\x01\n" +
+	"\x0emax_broker_fee\x18\x06 \x01(\x03R\fmaxBrokerFee\x12\x16\n" +
+	"\x06market\x18\a \x01(\rR\x06market\"\x8a\x01\n" +
 	"\rImportAccount\x12-\n" +
 	"\awallets\x18\x01 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12.\n" +
 	"\x05items\x18\x02 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\fR\bmetadata\";\n" +
 	"\rFreezeAccount\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\tR\x04note\"T\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"l\n" +
 	"\bHaltBook\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x16\n" +
 	"\x06halted\x18\x02 \x01(\bR\x06halted\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"j\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x16\n" +
+	"\x06market\x18\x04 \x01(\rR\x06market\"\x82\x01\n" +
 	"\vSetBookFees\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12)\n" +
 	"\x04fees\x18\x02 \x01(\v2\x15.meridian.v1.BookFeesR\x04fees\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"\xcc\x01\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x16\n" +
+	"\x06market\x18\x04 \x01(\rR\x06market\"\xcc\x01\n" +
 	"\fActionResult\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x04R\rtransactionId\x12(\n" +
 	"\x10created_item_ids\x18\x02 \x03(\x04R\x0ecreatedItemIds\x12\x14\n" +

@@ -751,6 +751,7 @@ func (m *PlaceOrder) CloneVT() *PlaceOrder {
 	r.FillOrKill = m.FillOrKill
 	r.MaxBrokerFee = m.MaxBrokerFee
 	r.DeliveryContainerId = m.DeliveryContainerId
+	r.Market = m.Market
 	if rhs := m.Metadata; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -774,6 +775,7 @@ func (m *CancelOrders) CloneVT() *CancelOrders {
 	r := new(CancelOrders)
 	r.Commodity = m.Commodity
 	r.All = m.All
+	r.Market = m.Market
 	if rhs := m.OrderIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -801,6 +803,7 @@ func (m *AmendOrder) CloneVT() *AmendOrder {
 	r.Quantity = m.Quantity
 	r.AdditionalFunds = m.AdditionalFunds
 	r.MaxBrokerFee = m.MaxBrokerFee
+	r.Market = m.Market
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -867,6 +870,7 @@ func (m *HaltBook) CloneVT() *HaltBook {
 	r.Commodity = m.Commodity
 	r.Halted = m.Halted
 	r.Note = m.Note
+	r.Market = m.Market
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,6 +890,7 @@ func (m *SetBookFees) CloneVT() *SetBookFees {
 	r.Commodity = m.Commodity
 	r.Fees = m.Fees.CloneVT()
 	r.Note = m.Note
+	r.Market = m.Market
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2303,6 +2308,9 @@ func (this *PlaceOrder) EqualVT(that *PlaceOrder) bool {
 	if this.DeliveryContainerId != that.DeliveryContainerId {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2332,6 +2340,9 @@ func (this *CancelOrders) EqualVT(that *CancelOrders) bool {
 		}
 	}
 	if this.All != that.All {
+		return false
+	}
+	if this.Market != that.Market {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2366,6 +2377,9 @@ func (this *AmendOrder) EqualVT(that *AmendOrder) bool {
 		return false
 	}
 	if this.MaxBrokerFee != that.MaxBrokerFee {
+		return false
+	}
+	if this.Market != that.Market {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2454,6 +2468,9 @@ func (this *HaltBook) EqualVT(that *HaltBook) bool {
 	if this.Note != that.Note {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2477,6 +2494,9 @@ func (this *SetBookFees) EqualVT(that *SetBookFees) bool {
 		return false
 	}
 	if this.Note != that.Note {
+		return false
+	}
+	if this.Market != that.Market {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4340,6 +4360,11 @@ func (m *PlaceOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.DeliveryContainerId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryContainerId))
 		i--
@@ -4440,6 +4465,11 @@ func (m *CancelOrders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.All {
 		i--
 		if m.All {
@@ -4507,6 +4537,11 @@ func (m *AmendOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MaxBrokerFee != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBrokerFee))
@@ -4683,6 +4718,11 @@ func (m *HaltBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Note) > 0 {
 		i -= len(m.Note)
 		copy(dAtA[i:], m.Note)
@@ -4737,6 +4777,11 @@ func (m *SetBookFees) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Note) > 0 {
 		i -= len(m.Note)
@@ -5766,6 +5811,9 @@ func (m *PlaceOrder) SizeVT() (n int) {
 	if m.DeliveryContainerId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryContainerId))
 	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5788,6 +5836,9 @@ func (m *CancelOrders) SizeVT() (n int) {
 	}
 	if m.All {
 		n += 2
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5816,6 +5867,9 @@ func (m *AmendOrder) SizeVT() (n int) {
 	}
 	if m.MaxBrokerFee != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBrokerFee))
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5878,6 +5932,9 @@ func (m *HaltBook) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5898,6 +5955,9 @@ func (m *SetBookFees) SizeVT() (n int) {
 	l = len(m.Note)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10251,6 +10311,25 @@ func (m *PlaceOrder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10417,6 +10496,25 @@ func (m *CancelOrders) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.All = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10578,6 +10676,25 @@ func (m *AmendOrder) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxBrokerFee |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10962,6 +11079,25 @@ func (m *HaltBook) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Note = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11100,6 +11236,25 @@ func (m *SetBookFees) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Note = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

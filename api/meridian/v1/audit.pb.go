@@ -824,6 +824,7 @@ type OrderRow struct {
 	Account           uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Commodity         uint32                 `protobuf:"varint,3,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market            uint32                 `protobuf:"varint,8,opt,name=market,proto3" json:"market,omitempty"`
 	Side              Side                   `protobuf:"varint,4,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
 	Price             int64                  `protobuf:"varint,5,opt,name=price,proto3" json:"price,omitempty"`
 	RemainingQuantity int64                  `protobuf:"varint,6,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
@@ -879,6 +880,13 @@ func (x *OrderRow) GetId() uint64 {
 func (x *OrderRow) GetCommodity() uint32 {
 	if x != nil {
 		return x.Commodity
+	}
+	return 0
+}
+
+func (x *OrderRow) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -1045,11 +1053,12 @@ const file_meridian_v1_audit_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\a \x01(\fR\n" +
-	"attributes\"\xdf\x01\n" +
+	"attributes\"\xf7\x01\n" +
 	"\bOrderRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tcommodity\x18\x03 \x01(\rR\tcommodity\x12%\n" +
+	"\tcommodity\x18\x03 \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\b \x01(\rR\x06market\x12%\n" +
 	"\x04side\x18\x04 \x01(\x0e2\x11.meridian.v1.SideR\x04side\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\x12-\n" +
 	"\x12remaining_quantity\x18\x06 \x01(\x03R\x11remainingQuantity\x12\x1f\n" +

@@ -310,6 +310,7 @@ func (m *OrderRow) CloneVT() *OrderRow {
 	r.Account = m.Account
 	r.Id = m.Id
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.Side = m.Side
 	r.Price = m.Price
 	r.RemainingQuantity = m.RemainingQuantity
@@ -810,6 +811,9 @@ func (this *OrderRow) EqualVT(that *OrderRow) bool {
 		return false
 	}
 	if this.ExpireTime != that.ExpireTime {
+		return false
+	}
+	if this.Market != that.Market {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1577,6 +1581,11 @@ func (m *OrderRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ExpireTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireTime))
 		i--
@@ -1982,6 +1991,9 @@ func (m *OrderRow) SizeVT() (n int) {
 	}
 	if m.ExpireTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireTime))
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3954,6 +3966,25 @@ func (m *OrderRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpireTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

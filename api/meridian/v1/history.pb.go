@@ -262,6 +262,7 @@ type TransactionRecord struct {
 	// The accounts other than the actor, and the book, that the transaction names.
 	OtherAccounts []uint64      `protobuf:"varint,13,rep,packed,name=other_accounts,json=otherAccounts,proto3" json:"other_accounts,omitempty"`
 	Commodity     uint32        `protobuf:"varint,14,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market        uint32        `protobuf:"varint,18,opt,name=market,proto3" json:"market,omitempty"`
 	Result        *ActionResult `protobuf:"bytes,15,opt,name=result,proto3" json:"result,omitempty"`
 	// Set instead of result in a stored rejection, which only GetTransaction returns.
 	Error *Error `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
@@ -401,6 +402,13 @@ func (x *TransactionRecord) GetCommodity() uint32 {
 	return 0
 }
 
+func (x *TransactionRecord) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
 func (x *TransactionRecord) GetResult() *ActionResult {
 	if x != nil {
 		return x.Result
@@ -430,33 +438,35 @@ func (x *TransactionRecord) GetRestoreId() uint32 {
 }
 
 type Effect struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Type              EffectType             `protobuf:"varint,1,opt,name=type,proto3,enum=meridian.v1.EffectType" json:"type,omitempty"`
-	Account           uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
-	Counterparty      uint64                 `protobuf:"varint,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
-	ItemId            uint64                 `protobuf:"varint,4,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	ItemType          uint32                 `protobuf:"varint,5,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
-	Quantity          int64                  `protobuf:"varint,6,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	ContainerId       uint64                 `protobuf:"varint,7,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
-	Version           uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	Attributes        []byte                 `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	RelatedItemId     uint64                 `protobuf:"varint,10,opt,name=related_item_id,json=relatedItemId,proto3" json:"related_item_id,omitempty"`
-	Currency          uint32                 `protobuf:"varint,11,opt,name=currency,proto3" json:"currency,omitempty"`
-	Amount            int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`
-	Commodity         uint32                 `protobuf:"varint,13,opt,name=commodity,proto3" json:"commodity,omitempty"`
-	OrderId           uint64                 `protobuf:"varint,14,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Price             int64                  `protobuf:"varint,15,opt,name=price,proto3" json:"price,omitempty"`
-	Side              Side                   `protobuf:"varint,16,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
-	ExpireTime        int64                  `protobuf:"varint,17,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	Key               uint64                 `protobuf:"varint,18,opt,name=key,proto3" json:"key,omitempty"`
-	Epoch             uint64                 `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Flag              bool                   `protobuf:"varint,20,opt,name=flag,proto3" json:"flag,omitempty"`
-	ItemIds           []uint64               `protobuf:"varint,21,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
-	Items             *ItemColumns           `protobuf:"bytes,22,opt,name=items,proto3" json:"items,omitempty"`
-	FirstSlot         uint32                 `protobuf:"varint,23,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot          uint32                 `protobuf:"varint,24,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	Locations         []*LocationRange       `protobuf:"bytes,25,rep,name=locations,proto3" json:"locations,omitempty"`
-	RemainingQuantity int64                  `protobuf:"varint,26,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          EffectType             `protobuf:"varint,1,opt,name=type,proto3,enum=meridian.v1.EffectType" json:"type,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Counterparty  uint64                 `protobuf:"varint,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	ItemId        uint64                 `protobuf:"varint,4,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	ItemType      uint32                 `protobuf:"varint,5,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
+	Quantity      int64                  `protobuf:"varint,6,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	ContainerId   uint64                 `protobuf:"varint,7,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Attributes    []byte                 `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	RelatedItemId uint64                 `protobuf:"varint,10,opt,name=related_item_id,json=relatedItemId,proto3" json:"related_item_id,omitempty"`
+	Currency      uint32                 `protobuf:"varint,11,opt,name=currency,proto3" json:"currency,omitempty"`
+	Amount        int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`
+	// commodity and market name a book. An effect type that sets one sets both.
+	Commodity         uint32           `protobuf:"varint,13,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market            uint32           `protobuf:"varint,27,opt,name=market,proto3" json:"market,omitempty"`
+	OrderId           uint64           `protobuf:"varint,14,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Price             int64            `protobuf:"varint,15,opt,name=price,proto3" json:"price,omitempty"`
+	Side              Side             `protobuf:"varint,16,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
+	ExpireTime        int64            `protobuf:"varint,17,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Key               uint64           `protobuf:"varint,18,opt,name=key,proto3" json:"key,omitempty"`
+	Epoch             uint64           `protobuf:"varint,19,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Flag              bool             `protobuf:"varint,20,opt,name=flag,proto3" json:"flag,omitempty"`
+	ItemIds           []uint64         `protobuf:"varint,21,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
+	Items             *ItemColumns     `protobuf:"bytes,22,opt,name=items,proto3" json:"items,omitempty"`
+	FirstSlot         uint32           `protobuf:"varint,23,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot          uint32           `protobuf:"varint,24,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Locations         []*LocationRange `protobuf:"bytes,25,rep,name=locations,proto3" json:"locations,omitempty"`
+	RemainingQuantity int64            `protobuf:"varint,26,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -578,6 +588,13 @@ func (x *Effect) GetAmount() int64 {
 func (x *Effect) GetCommodity() uint32 {
 	if x != nil {
 		return x.Commodity
+	}
+	return 0
+}
+
+func (x *Effect) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -751,8 +768,9 @@ type ListHistory struct {
 	// The transactions with an effect on the account's wallets, items, claims or lease, or with it as
 	// the actor. Each record has only the effects on that account. Linearizable.
 	Account uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	// The transactions with an effect on the book, with only those effects.
+	// The transactions with an effect on the book of commodity in market, with only those effects.
 	Commodity uint32 `protobuf:"varint,2,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market    uint32 `protobuf:"varint,9,opt,name=market,proto3" json:"market,omitempty"`
 	// The transactions that list the account in related_accounts.
 	RelatedAccount uint64 `protobuf:"varint,3,opt,name=related_account,json=relatedAccount,proto3" json:"related_account,omitempty"`
 	// 0 means 50.
@@ -810,6 +828,13 @@ func (x *ListHistory) GetAccount() uint64 {
 func (x *ListHistory) GetCommodity() uint32 {
 	if x != nil {
 		return x.Commodity
+	}
+	return 0
+}
+
+func (x *ListHistory) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -1213,7 +1238,7 @@ var File_meridian_v1_history_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\x8a\x05\n" +
+	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xa2\x05\n" +
 	"\x11TransactionRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x14\n" +
@@ -1230,12 +1255,13 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x10related_accounts\x18\v \x03(\x04R\x0frelatedAccounts\x12\x1a\n" +
 	"\boperator\x18\f \x01(\tR\boperator\x12%\n" +
 	"\x0eother_accounts\x18\r \x03(\x04R\rotherAccounts\x12\x1c\n" +
-	"\tcommodity\x18\x0e \x01(\rR\tcommodity\x121\n" +
+	"\tcommodity\x18\x0e \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\x12 \x01(\rR\x06market\x121\n" +
 	"\x06result\x18\x0f \x01(\v2\x19.meridian.v1.ActionResultR\x06result\x12(\n" +
 	"\x05error\x18\x10 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12 \n" +
 	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xc1\x06\n" +
+	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xd9\x06\n" +
 	"\x06Effect\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.meridian.v1.EffectTypeR\x04type\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\"\n" +
@@ -1252,7 +1278,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	" \x01(\x04R\rrelatedItemId\x12\x1a\n" +
 	"\bcurrency\x18\v \x01(\rR\bcurrency\x12\x16\n" +
 	"\x06amount\x18\f \x01(\x03R\x06amount\x12\x1c\n" +
-	"\tcommodity\x18\r \x01(\rR\tcommodity\x12\x19\n" +
+	"\tcommodity\x18\r \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\x1b \x01(\rR\x06market\x12\x19\n" +
 	"\border_id\x18\x0e \x01(\x04R\aorderId\x12\x14\n" +
 	"\x05price\x18\x0f \x01(\x03R\x05price\x12%\n" +
 	"\x04side\x18\x10 \x01(\x0e2\x11.meridian.v1.SideR\x04side\x12\x1f\n" +
@@ -1273,10 +1300,11 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x03 \x01(\rR\trestoreId\x12#\n" +
-	"\reffect_offset\x18\x04 \x01(\rR\feffectOffset\"\x91\x02\n" +
+	"\reffect_offset\x18\x04 \x01(\rR\feffectOffset\"\xa9\x02\n" +
 	"\vListHistory\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
-	"\tcommodity\x18\x02 \x01(\rR\tcommodity\x12'\n" +
+	"\tcommodity\x18\x02 \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\t \x01(\rR\x06market\x12'\n" +
 	"\x0frelated_account\x18\x03 \x01(\x04R\x0erelatedAccount\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
 	"\x06before\x18\x05 \x01(\v2\x15.meridian.v1.PositionR\x06before\x12#\n" +

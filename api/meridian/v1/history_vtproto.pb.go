@@ -33,6 +33,7 @@ func (m *TransactionRecord) CloneVT() *TransactionRecord {
 	r.Session = m.Session.CloneVT()
 	r.Operator = m.Operator
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.Result = m.Result.CloneVT()
 	r.Error = m.Error.CloneVT()
 	r.Fingerprint = m.Fingerprint
@@ -99,6 +100,7 @@ func (m *Effect) CloneVT() *Effect {
 	r.Currency = m.Currency
 	r.Amount = m.Amount
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.OrderId = m.OrderId
 	r.Price = m.Price
 	r.Side = m.Side
@@ -165,6 +167,7 @@ func (m *ListHistory) CloneVT() *ListHistory {
 	r := new(ListHistory)
 	r.Account = m.Account
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.RelatedAccount = m.RelatedAccount
 	r.Limit = m.Limit
 	r.Before = m.Before.CloneVT()
@@ -406,6 +409,9 @@ func (this *TransactionRecord) EqualVT(that *TransactionRecord) bool {
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
 	if this.RestoreId != that.RestoreId {
 		return false
 	}
@@ -523,6 +529,9 @@ func (this *Effect) EqualVT(that *Effect) bool {
 	if this.RemainingQuantity != that.RemainingQuantity {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -589,6 +598,9 @@ func (this *ListHistory) EqualVT(that *ListHistory) bool {
 		return false
 	}
 	if this.SplitRecords != that.SplitRecords {
+		return false
+	}
+	if this.Market != that.Market {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -803,6 +815,13 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Fingerprint != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
@@ -992,6 +1011,13 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RemainingQuantity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingQuantity))
@@ -1264,6 +1290,11 @@ func (m *ListHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.SplitRecords {
 		i--
@@ -1715,6 +1746,9 @@ func (m *TransactionRecord) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 10
 	}
+	if m.Market != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
 	if m.RestoreId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
@@ -1815,6 +1849,9 @@ func (m *Effect) SizeVT() (n int) {
 	if m.RemainingQuantity != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingQuantity))
 	}
+	if m.Market != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1872,6 +1909,9 @@ func (m *ListHistory) SizeVT() (n int) {
 	}
 	if m.SplitRecords {
 		n += 2
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2591,6 +2631,25 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
@@ -3260,6 +3319,25 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3621,6 +3699,25 @@ func (m *ListHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SplitRecords = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

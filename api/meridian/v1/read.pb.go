@@ -225,7 +225,10 @@ type BookQuery struct {
 	// The number of most recent one-minute candles.
 	CandleCount uint32 `protobuf:"varint,4,opt,name=candle_count,json=candleCount,proto3" json:"candle_count,omitempty"`
 	// Returns instead those of these orders that are open and belong to account.
-	OrderIds      []uint64 `protobuf:"varint,5,rep,packed,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`
+	OrderIds []uint64 `protobuf:"varint,5,rep,packed,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`
+	Market   uint32   `protobuf:"varint,6,opt,name=market,proto3" json:"market,omitempty"`
+	// Returns the best prices of commodity in up to this many markets, at most 4,096: the first from market on in which it has an open order.
+	MarketLimit   uint32 `protobuf:"varint,7,opt,name=market_limit,json=marketLimit,proto3" json:"market_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +298,20 @@ func (x *BookQuery) GetOrderIds() []uint64 {
 	return nil
 }
 
+func (x *BookQuery) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *BookQuery) GetMarketLimit() uint32 {
+	if x != nil {
+		return x.MarketLimit
+	}
+	return 0
+}
+
 type ReadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
@@ -360,7 +377,7 @@ type AccountView struct {
 	// The number of committed transactions that created, changed or removed an item of the account.
 	Version uint64         `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Status  *AccountStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
-	// The open orders, and closed orders until their settlement, by commodity and then order ID.
+	// The open orders, and closed orders until their settlement, by market, commodity and order ID.
 	Orders []*OrderReference `protobuf:"bytes,8,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The requested claims that have a holder.
 	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
@@ -563,6 +580,7 @@ func (x *AccountStatus) GetDrawLocations() []*LocationRange {
 type OrderReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commodity     uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market        uint32                 `protobuf:"varint,3,opt,name=market,proto3" json:"market,omitempty"`
 	OrderId       uint64                 `protobuf:"varint,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,6 +619,13 @@ func (*OrderReference) Descriptor() ([]byte, []int) {
 func (x *OrderReference) GetCommodity() uint32 {
 	if x != nil {
 		return x.Commodity
+	}
+	return 0
+}
+
+func (x *OrderReference) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -667,6 +692,7 @@ func (x *Claim) GetHolder() uint64 {
 type BookView struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Commodity uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	Market    uint32                 `protobuf:"varint,11,opt,name=market,proto3" json:"market,omitempty"`
 	// Best price first.
 	Bids []*PriceLevel `protobuf:"bytes,2,rep,name=bids,proto3" json:"bids,omitempty"`
 	Asks []*PriceLevel `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
@@ -680,7 +706,11 @@ type BookView struct {
 	Halted        bool      `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
 	HasMoreOrders bool      `protobuf:"varint,9,opt,name=has_more_orders,json=hasMoreOrders,proto3" json:"has_more_orders,omitempty"`
 	// Unset if the book has the default fees.
-	Fees          *BookFees `protobuf:"bytes,10,opt,name=fees,proto3" json:"fees,omitempty"`
+	Fees *BookFees `protobuf:"bytes,10,opt,name=fees,proto3" json:"fees,omitempty"`
+	// For BookQuery.market_limit, in market order.
+	BestPrices []*BestPrices `protobuf:"bytes,12,rep,name=best_prices,json=bestPrices,proto3" json:"best_prices,omitempty"`
+	// If not 0, more markets have open orders, and this is the BookQuery.market of the next page.
+	NextMarket    uint32 `protobuf:"varint,13,opt,name=next_market,json=nextMarket,proto3" json:"next_market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +748,13 @@ func (*BookView) Descriptor() ([]byte, []int) {
 func (x *BookView) GetCommodity() uint32 {
 	if x != nil {
 		return x.Commodity
+	}
+	return 0
+}
+
+func (x *BookView) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
 	}
 	return 0
 }
@@ -785,6 +822,89 @@ func (x *BookView) GetFees() *BookFees {
 	return nil
 }
 
+func (x *BookView) GetBestPrices() []*BestPrices {
+	if x != nil {
+		return x.BestPrices
+	}
+	return nil
+}
+
+func (x *BookView) GetNextMarket() uint32 {
+	if x != nil {
+		return x.NextMarket
+	}
+	return 0
+}
+
+// BestPrices is the top of one market's book. A side without orders is unset.
+type BestPrices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	Halted        bool                   `protobuf:"varint,2,opt,name=halted,proto3" json:"halted,omitempty"`
+	Bid           *PriceLevel            `protobuf:"bytes,3,opt,name=bid,proto3" json:"bid,omitempty"`
+	Ask           *PriceLevel            `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BestPrices) Reset() {
+	*x = BestPrices{}
+	mi := &file_meridian_v1_read_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BestPrices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BestPrices) ProtoMessage() {}
+
+func (x *BestPrices) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_read_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BestPrices.ProtoReflect.Descriptor instead.
+func (*BestPrices) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BestPrices) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *BestPrices) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+func (x *BestPrices) GetBid() *PriceLevel {
+	if x != nil {
+		return x.Bid
+	}
+	return nil
+}
+
+func (x *BestPrices) GetAsk() *PriceLevel {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
 type PriceLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Price         int64                  `protobuf:"varint,1,opt,name=price,proto3" json:"price,omitempty"`
@@ -796,7 +916,7 @@ type PriceLevel struct {
 
 func (x *PriceLevel) Reset() {
 	*x = PriceLevel{}
-	mi := &file_meridian_v1_read_proto_msgTypes[9]
+	mi := &file_meridian_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +928,7 @@ func (x *PriceLevel) String() string {
 func (*PriceLevel) ProtoMessage() {}
 
 func (x *PriceLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[9]
+	mi := &file_meridian_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +941,7 @@ func (x *PriceLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriceLevel.ProtoReflect.Descriptor instead.
 func (*PriceLevel) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PriceLevel) GetPrice() int64 {
@@ -860,7 +980,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_meridian_v1_read_proto_msgTypes[10]
+	mi := &file_meridian_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +992,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[10]
+	mi := &file_meridian_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1005,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetId() uint64 {
@@ -952,7 +1072,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_meridian_v1_read_proto_msgTypes[11]
+	mi := &file_meridian_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1084,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[11]
+	mi := &file_meridian_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1097,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Candle) GetStartTime() int64 {
@@ -1035,7 +1155,7 @@ type ListOrders struct {
 
 func (x *ListOrders) Reset() {
 	*x = ListOrders{}
-	mi := &file_meridian_v1_read_proto_msgTypes[12]
+	mi := &file_meridian_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1167,7 @@ func (x *ListOrders) String() string {
 func (*ListOrders) ProtoMessage() {}
 
 func (x *ListOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[12]
+	mi := &file_meridian_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1180,7 @@ func (x *ListOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrders.ProtoReflect.Descriptor instead.
 func (*ListOrders) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListOrders) GetAccount() uint64 {
@@ -1088,7 +1208,7 @@ type OrderList struct {
 
 func (x *OrderList) Reset() {
 	*x = OrderList{}
-	mi := &file_meridian_v1_read_proto_msgTypes[13]
+	mi := &file_meridian_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1220,7 @@ func (x *OrderList) String() string {
 func (*OrderList) ProtoMessage() {}
 
 func (x *OrderList) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[13]
+	mi := &file_meridian_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1233,7 @@ func (x *OrderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderList.ProtoReflect.Descriptor instead.
 func (*OrderList) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderList) GetBooks() []*BookOrders {
@@ -1140,7 +1260,7 @@ type BookOrders struct {
 
 func (x *BookOrders) Reset() {
 	*x = BookOrders{}
-	mi := &file_meridian_v1_read_proto_msgTypes[14]
+	mi := &file_meridian_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1272,7 @@ func (x *BookOrders) String() string {
 func (*BookOrders) ProtoMessage() {}
 
 func (x *BookOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[14]
+	mi := &file_meridian_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1285,7 @@ func (x *BookOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookOrders.ProtoReflect.Descriptor instead.
 func (*BookOrders) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BookOrders) GetBook() *BookView {
@@ -1192,7 +1312,7 @@ type GetItem struct {
 
 func (x *GetItem) Reset() {
 	*x = GetItem{}
-	mi := &file_meridian_v1_read_proto_msgTypes[15]
+	mi := &file_meridian_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1324,7 @@ func (x *GetItem) String() string {
 func (*GetItem) ProtoMessage() {}
 
 func (x *GetItem) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[15]
+	mi := &file_meridian_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1337,7 @@ func (x *GetItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItem.ProtoReflect.Descriptor instead.
 func (*GetItem) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetItem) GetItemId() uint64 {
@@ -1242,7 +1362,7 @@ type ItemLocation struct {
 
 func (x *ItemLocation) Reset() {
 	*x = ItemLocation{}
-	mi := &file_meridian_v1_read_proto_msgTypes[16]
+	mi := &file_meridian_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1374,7 @@ func (x *ItemLocation) String() string {
 func (*ItemLocation) ProtoMessage() {}
 
 func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_read_proto_msgTypes[16]
+	mi := &file_meridian_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1387,7 @@ func (x *ItemLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
 func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ItemLocation) GetItem() *Item {
@@ -1323,13 +1443,15 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\vcontainerId\x88\x01\x01\x12\x1b\n" +
 	"\titem_type\x18\v \x01(\rR\bitemType\x12#\n" +
 	"\rlease_version\x18\f \x01(\bR\fleaseVersionB\x0f\n" +
-	"\r_container_id\"\x99\x01\n" +
+	"\r_container_id\"\xd4\x01\n" +
 	"\tBookQuery\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\x04R\aaccount\x12!\n" +
 	"\fcandle_count\x18\x04 \x01(\rR\vcandleCount\x12\x1b\n" +
-	"\torder_ids\x18\x05 \x03(\x04R\borderIds\"m\n" +
+	"\torder_ids\x18\x05 \x03(\x04R\borderIds\x12\x16\n" +
+	"\x06market\x18\x06 \x01(\rR\x06market\x12!\n" +
+	"\fmarket_limit\x18\a \x01(\rR\vmarketLimit\"m\n" +
 	"\n" +
 	"ReadResult\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.meridian.v1.AccountViewR\baccounts\x12)\n" +
@@ -1353,15 +1475,17 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\asession\x18\x02 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x16\n" +
 	"\x06frozen\x18\x03 \x01(\bR\x06frozen\x12A\n" +
-	"\x0edraw_locations\x18\x04 \x03(\v2\x1a.meridian.v1.LocationRangeR\rdrawLocations\"I\n" +
+	"\x0edraw_locations\x18\x04 \x03(\v2\x1a.meridian.v1.LocationRangeR\rdrawLocations\"a\n" +
 	"\x0eOrderReference\x12\x1c\n" +
-	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x19\n" +
+	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\x03 \x01(\rR\x06market\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\"1\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\x98\x03\n" +
+	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\x8b\x04\n" +
 	"\bBookView\x12\x1c\n" +
-	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12+\n" +
+	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x16\n" +
+	"\x06market\x18\v \x01(\rR\x06market\x12+\n" +
 	"\x04bids\x18\x02 \x03(\v2\x17.meridian.v1.PriceLevelR\x04bids\x12+\n" +
 	"\x04asks\x18\x03 \x03(\v2\x17.meridian.v1.PriceLevelR\x04asks\x12*\n" +
 	"\x06orders\x18\x04 \x03(\v2\x12.meridian.v1.OrderR\x06orders\x12#\n" +
@@ -1371,7 +1495,17 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12&\n" +
 	"\x0fhas_more_orders\x18\t \x01(\bR\rhasMoreOrders\x12)\n" +
 	"\x04fees\x18\n" +
-	" \x01(\v2\x15.meridian.v1.BookFeesR\x04fees\"_\n" +
+	" \x01(\v2\x15.meridian.v1.BookFeesR\x04fees\x128\n" +
+	"\vbest_prices\x18\f \x03(\v2\x17.meridian.v1.BestPricesR\n" +
+	"bestPrices\x12\x1f\n" +
+	"\vnext_market\x18\r \x01(\rR\n" +
+	"nextMarket\"\x92\x01\n" +
+	"\n" +
+	"BestPrices\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x12\x16\n" +
+	"\x06halted\x18\x02 \x01(\bR\x06halted\x12)\n" +
+	"\x03bid\x18\x03 \x01(\v2\x17.meridian.v1.PriceLevelR\x03bid\x12)\n" +
+	"\x03ask\x18\x04 \x01(\v2\x17.meridian.v1.PriceLevelR\x03ask\"_\n" +
 	"\n" +
 	"PriceLevel\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x1a\n" +
@@ -1426,7 +1560,7 @@ func file_meridian_v1_read_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_read_proto_rawDescData
 }
 
-var file_meridian_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_meridian_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_meridian_v1_read_proto_goTypes = []any{
 	(*Read)(nil),           // 0: meridian.v1.Read
 	(*AccountQuery)(nil),   // 1: meridian.v1.AccountQuery
@@ -1437,20 +1571,21 @@ var file_meridian_v1_read_proto_goTypes = []any{
 	(*OrderReference)(nil), // 6: meridian.v1.OrderReference
 	(*Claim)(nil),          // 7: meridian.v1.Claim
 	(*BookView)(nil),       // 8: meridian.v1.BookView
-	(*PriceLevel)(nil),     // 9: meridian.v1.PriceLevel
-	(*Order)(nil),          // 10: meridian.v1.Order
-	(*Candle)(nil),         // 11: meridian.v1.Candle
-	(*ListOrders)(nil),     // 12: meridian.v1.ListOrders
-	(*OrderList)(nil),      // 13: meridian.v1.OrderList
-	(*BookOrders)(nil),     // 14: meridian.v1.BookOrders
-	(*GetItem)(nil),        // 15: meridian.v1.GetItem
-	(*ItemLocation)(nil),   // 16: meridian.v1.ItemLocation
-	(*Wallet)(nil),         // 17: meridian.v1.Wallet
-	(*Item)(nil),           // 18: meridian.v1.Item
-	(*Session)(nil),        // 19: meridian.v1.Session
-	(*LocationRange)(nil),  // 20: meridian.v1.LocationRange
-	(*BookFees)(nil),       // 21: meridian.v1.BookFees
-	(Side)(0),              // 22: meridian.v1.Side
+	(*BestPrices)(nil),     // 9: meridian.v1.BestPrices
+	(*PriceLevel)(nil),     // 10: meridian.v1.PriceLevel
+	(*Order)(nil),          // 11: meridian.v1.Order
+	(*Candle)(nil),         // 12: meridian.v1.Candle
+	(*ListOrders)(nil),     // 13: meridian.v1.ListOrders
+	(*OrderList)(nil),      // 14: meridian.v1.OrderList
+	(*BookOrders)(nil),     // 15: meridian.v1.BookOrders
+	(*GetItem)(nil),        // 16: meridian.v1.GetItem
+	(*ItemLocation)(nil),   // 17: meridian.v1.ItemLocation
+	(*Wallet)(nil),         // 18: meridian.v1.Wallet
+	(*Item)(nil),           // 19: meridian.v1.Item
+	(*Session)(nil),        // 20: meridian.v1.Session
+	(*LocationRange)(nil),  // 21: meridian.v1.LocationRange
+	(*BookFees)(nil),       // 22: meridian.v1.BookFees
+	(Side)(0),              // 23: meridian.v1.Side
 }
 var file_meridian_v1_read_proto_depIdxs = []int32{
 	1,  // 0: meridian.v1.Read.accounts:type_name -> meridian.v1.AccountQuery
@@ -1458,30 +1593,33 @@ var file_meridian_v1_read_proto_depIdxs = []int32{
 	6,  // 2: meridian.v1.AccountQuery.after_order:type_name -> meridian.v1.OrderReference
 	4,  // 3: meridian.v1.ReadResult.accounts:type_name -> meridian.v1.AccountView
 	8,  // 4: meridian.v1.ReadResult.book:type_name -> meridian.v1.BookView
-	17, // 5: meridian.v1.AccountView.wallets:type_name -> meridian.v1.Wallet
-	18, // 6: meridian.v1.AccountView.items:type_name -> meridian.v1.Item
+	18, // 5: meridian.v1.AccountView.wallets:type_name -> meridian.v1.Wallet
+	19, // 6: meridian.v1.AccountView.items:type_name -> meridian.v1.Item
 	5,  // 7: meridian.v1.AccountView.status:type_name -> meridian.v1.AccountStatus
 	6,  // 8: meridian.v1.AccountView.orders:type_name -> meridian.v1.OrderReference
 	7,  // 9: meridian.v1.AccountView.claims:type_name -> meridian.v1.Claim
-	19, // 10: meridian.v1.AccountStatus.session:type_name -> meridian.v1.Session
-	20, // 11: meridian.v1.AccountStatus.draw_locations:type_name -> meridian.v1.LocationRange
-	9,  // 12: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
-	9,  // 13: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
-	10, // 14: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
-	11, // 15: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
-	21, // 16: meridian.v1.BookView.fees:type_name -> meridian.v1.BookFees
-	22, // 17: meridian.v1.Order.side:type_name -> meridian.v1.Side
-	6,  // 18: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
-	14, // 19: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
-	6,  // 20: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
-	8,  // 21: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
-	18, // 22: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
-	19, // 23: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 10: meridian.v1.AccountStatus.session:type_name -> meridian.v1.Session
+	21, // 11: meridian.v1.AccountStatus.draw_locations:type_name -> meridian.v1.LocationRange
+	10, // 12: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
+	10, // 13: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
+	11, // 14: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
+	12, // 15: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
+	22, // 16: meridian.v1.BookView.fees:type_name -> meridian.v1.BookFees
+	9,  // 17: meridian.v1.BookView.best_prices:type_name -> meridian.v1.BestPrices
+	10, // 18: meridian.v1.BestPrices.bid:type_name -> meridian.v1.PriceLevel
+	10, // 19: meridian.v1.BestPrices.ask:type_name -> meridian.v1.PriceLevel
+	23, // 20: meridian.v1.Order.side:type_name -> meridian.v1.Side
+	6,  // 21: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
+	15, // 22: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
+	6,  // 23: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
+	8,  // 24: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
+	19, // 25: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
+	20, // 26: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_read_proto_init() }
@@ -1498,7 +1636,7 @@ func file_meridian_v1_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_read_proto_rawDesc), len(file_meridian_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,8 @@ func (m *BookQuery) CloneVT() *BookQuery {
 	r.Depth = m.Depth
 	r.Account = m.Account
 	r.CandleCount = m.CandleCount
+	r.Market = m.Market
+	r.MarketLimit = m.MarketLimit
 	if rhs := m.OrderIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -215,6 +217,7 @@ func (m *OrderReference) CloneVT() *OrderReference {
 	}
 	r := new(OrderReference)
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.OrderId = m.OrderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -251,11 +254,13 @@ func (m *BookView) CloneVT() *BookView {
 	}
 	r := new(BookView)
 	r.Commodity = m.Commodity
+	r.Market = m.Market
 	r.PayableMoney = m.PayableMoney
 	r.PayableQuantity = m.PayableQuantity
 	r.Halted = m.Halted
 	r.HasMoreOrders = m.HasMoreOrders
 	r.Fees = m.Fees.CloneVT()
+	r.NextMarket = m.NextMarket
 	if rhs := m.Bids; rhs != nil {
 		tmpContainer := make([]*PriceLevel, len(rhs))
 		for k, v := range rhs {
@@ -284,6 +289,13 @@ func (m *BookView) CloneVT() *BookView {
 		}
 		r.Candles = tmpContainer
 	}
+	if rhs := m.BestPrices; rhs != nil {
+		tmpContainer := make([]*BestPrices, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BestPrices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,6 +304,26 @@ func (m *BookView) CloneVT() *BookView {
 }
 
 func (m *BookView) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BestPrices) CloneVT() *BestPrices {
+	if m == nil {
+		return (*BestPrices)(nil)
+	}
+	r := new(BestPrices)
+	r.Market = m.Market
+	r.Halted = m.Halted
+	r.Bid = m.Bid.CloneVT()
+	r.Ask = m.Ask.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BestPrices) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -587,6 +619,12 @@ func (this *BookQuery) EqualVT(that *BookQuery) bool {
 			return false
 		}
 	}
+	if this.Market != that.Market {
+		return false
+	}
+	if this.MarketLimit != that.MarketLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -795,6 +833,9 @@ func (this *OrderReference) EqualVT(that *OrderReference) bool {
 	if this.OrderId != that.OrderId {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -919,11 +960,62 @@ func (this *BookView) EqualVT(that *BookView) bool {
 	if !this.Fees.EqualVT(that.Fees) {
 		return false
 	}
+	if this.Market != that.Market {
+		return false
+	}
+	if len(this.BestPrices) != len(that.BestPrices) {
+		return false
+	}
+	for i, vx := range this.BestPrices {
+		vy := that.BestPrices[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BestPrices{}
+			}
+			if q == nil {
+				q = &BestPrices{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.NextMarket != that.NextMarket {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *BookView) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*BookView)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BestPrices) EqualVT(that *BestPrices) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Market != that.Market {
+		return false
+	}
+	if this.Halted != that.Halted {
+		return false
+	}
+	if !this.Bid.EqualVT(that.Bid) {
+		return false
+	}
+	if !this.Ask.EqualVT(that.Ask) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BestPrices) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BestPrices)
 	if !ok {
 		return false
 	}
@@ -1385,6 +1477,16 @@ func (m *BookQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarketLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarketLimit))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.OrderIds) > 0 {
 		var pksize2 int
 		for _, num := range m.OrderIds {
@@ -1719,6 +1821,11 @@ func (m *OrderReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.OrderId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrderId))
 		i--
@@ -1804,6 +1911,28 @@ func (m *BookView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextMarket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextMarket))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.BestPrices) > 0 {
+		for iNdEx := len(m.BestPrices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BestPrices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Fees != nil {
 		size, err := m.Fees.MarshalToSizedBufferVT(dAtA[:i])
@@ -1895,6 +2024,74 @@ func (m *BookView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Commodity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commodity))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BestPrices) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BestPrices) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BestPrices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ask != nil {
+		size, err := m.Ask.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Bid != nil {
+		size, err := m.Bid.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Halted {
+		i--
+		if m.Halted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Market != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2434,6 +2631,12 @@ func (m *BookQuery) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
+	if m.MarketLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarketLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2555,6 +2758,9 @@ func (m *OrderReference) SizeVT() (n int) {
 	if m.OrderId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrderId))
 	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2622,6 +2828,42 @@ func (m *BookView) SizeVT() (n int) {
 	}
 	if m.Fees != nil {
 		l = m.Fees.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
+	if len(m.BestPrices) > 0 {
+		for _, e := range m.BestPrices {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NextMarket != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextMarket))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BestPrices) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Market != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
+	}
+	if m.Halted {
+		n += 2
+	}
+	if m.Bid != nil {
+		l = m.Bid.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ask != nil {
+		l = m.Ask.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3515,6 +3757,44 @@ func (m *BookQuery) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrderIds", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarketLimit", wireType)
+			}
+			m.MarketLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarketLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4243,6 +4523,25 @@ func (m *OrderReference) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4649,6 +4948,240 @@ func (m *BookView) UnmarshalVT(dAtA []byte) error {
 				m.Fees = &BookFees{}
 			}
 			if err := m.Fees.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestPrices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BestPrices = append(m.BestPrices, &BestPrices{})
+			if err := m.BestPrices[len(m.BestPrices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextMarket", wireType)
+			}
+			m.NextMarket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextMarket |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BestPrices) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BestPrices: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BestPrices: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			m.Market = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Halted = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bid", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Bid == nil {
+				m.Bid = &PriceLevel{}
+			}
+			if err := m.Bid.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ask", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ask == nil {
+				m.Ask = &PriceLevel{}
+			}
+			if err := m.Ask.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

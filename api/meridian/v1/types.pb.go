@@ -72,6 +72,8 @@ const (
 	Code_CODE_DRAW_NOT_ALLOWED Code = 416
 	// A fill_or_kill order cannot fill its whole quantity at once.
 	Code_CODE_ORDER_NOT_FILLED Code = 420
+	// The market has a location, and the order's stack or delivery container is not there.
+	Code_CODE_WRONG_LOCATION Code = 421
 )
 
 // Enum value maps for Code.
@@ -109,6 +111,7 @@ var (
 		415: "CODE_CAPACITY_EXCEEDED",
 		416: "CODE_DRAW_NOT_ALLOWED",
 		420: "CODE_ORDER_NOT_FILLED",
+		421: "CODE_WRONG_LOCATION",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                    0,
@@ -143,6 +146,7 @@ var (
 		"CODE_CAPACITY_EXCEEDED":     415,
 		"CODE_DRAW_NOT_ALLOWED":      416,
 		"CODE_ORDER_NOT_FILLED":      420,
+		"CODE_WRONG_LOCATION":        421,
 	}
 )
 
@@ -868,7 +872,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bBookFees\x12\"\n" +
 	"\rsale_rate_ppm\x18\x01 \x01(\rR\vsaleRatePpm\x12&\n" +
 	"\x0fbroker_rate_ppm\x18\x02 \x01(\rR\rbrokerRatePpm\x12\x1c\n" +
-	"\trecipient\x18\x03 \x01(\x04R\trecipient*\xbf\x06\n" +
+	"\trecipient\x18\x03 \x01(\x04R\trecipient*\xd9\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10d\x12\x17\n" +
@@ -901,7 +905,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x10CODE_BOOK_HALTED\x10\x9e\x03\x12\x1b\n" +
 	"\x16CODE_CAPACITY_EXCEEDED\x10\x9f\x03\x12\x1a\n" +
 	"\x15CODE_DRAW_NOT_ALLOWED\x10\xa0\x03\x12\x1a\n" +
-	"\x15CODE_ORDER_NOT_FILLED\x10\xa4\x03*9\n" +
+	"\x15CODE_ORDER_NOT_FILLED\x10\xa4\x03\x12\x18\n" +
+	"\x13CODE_WRONG_LOCATION\x10\xa5\x03*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSIDE_BUY\x10\x01\x12\r\n" +
