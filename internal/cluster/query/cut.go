@@ -152,7 +152,7 @@ func makeRecordVisitor(slots command.SlotRange, visit func(*meridianv1.Transacti
 		if err == nil {
 			err = effect.CheckTypes(record)
 		}
-		if err == nil && trimToSlots(record, slots) {
+		if err == nil && history.TrimToSlots(record, slots) {
 			visit(record)
 		}
 		return err

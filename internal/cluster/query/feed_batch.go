@@ -35,7 +35,7 @@ func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage, original
 		switch last := len(records) - 1; {
 		case err != nil:
 			return nil, err
-		case !trimToSlots(record, part.slots):
+		case !history.TrimToSlots(record, part.slots):
 		case last >= 0 && history.GetPosition(records[last]) == part.Position:
 			records[last] = joinParts(records[last], record)
 		default:

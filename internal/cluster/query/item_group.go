@@ -17,7 +17,7 @@ func (s *Source) listItemGroup(request *shardRequest, reply *shardReply) error {
 	listing, err := s.History.List(history.Selection{
 		Index: history.IndexItem, Keys: request.keys, Before: request.before, Limit: request.limit, Buffer: s.buffer, MayEndEarly: true,
 		Accept: func(record *meridianv1.TransactionRecord) bool {
-			return keepEffects(record, func(found *meridianv1.Effect) bool {
+			return history.KeepEffects(record, func(found *meridianv1.Effect) bool {
 				if found.Type != meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED && slices.Contains(arrivalTypes, found.Type) {
 					isCreated[found.ItemId] = true
 				}
@@ -92,7 +92,7 @@ func splitByItem(records []*meridianv1.TransactionRecord) map[uint64][]*meridian
 				if len(list) == 0 || history.GetPosition(list[len(list)-1]) != history.GetPosition(record) {
 					if list = append(list, record); len(record.Effects) > 0 {
 						list[len(list)-1] = &meridianv1.TransactionRecord{}
-						setCommonFields(list[len(list)-1], record, nil)
+						history.SetCommonFields(list[len(list)-1], record, nil)
 					}
 					shares[itemID] = list
 				}

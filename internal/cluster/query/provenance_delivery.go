@@ -22,7 +22,7 @@ func (s *Service) findSettledGoods(ctx context.Context, position history.Positio
 		if len(parts) == 0 {
 			return nil, err
 		}
-		keepEffects(parts[0], func(found *meridianv1.Effect) bool {
+		history.KeepEffects(parts[0], func(found *meridianv1.Effect) bool {
 			return found.Type == effectType && found.Account == stack.Account && found.Commodity == stack.Commodity && found.Quantity > 0
 		})
 		return parts[0].Effects, nil

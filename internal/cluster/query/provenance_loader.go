@@ -235,7 +235,7 @@ func (l *traceLoader) findWholeRecord(ctx context.Context, part *meridianv1.Tran
 			if err != nil {
 				return nil, err
 			}
-			keepEffects(whole, func(found *meridianv1.Effect) bool {
+			history.KeepEffects(whole, func(found *meridianv1.Effect) bool {
 				return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED || isSellOrderRemoval(found)
 			})
 			// The copy releases the replies, which may be large.

@@ -98,7 +98,7 @@ func (s *Service) readStoredEffects(ctx context.Context, record *meridianv1.Tran
 	to := makeAccountTarget(first.Account)
 	request := shardRequest{operation: operationListItems, before: getBoundIncluding(record), minTimestamp: record.Timestamp, limit: 1}
 	if effect.IsOnBook(first.Type) {
-		to, request.operation, request.key = makeSlotTarget(getEffectSlot(first)), operationListBook, uint64(first.Commodity)
+		to, request.operation, request.key = makeSlotTarget(history.GetEffectSlot(first)), operationListBook, uint64(first.Commodity)
 	} else {
 		for _, found := range effects {
 			request.keys = append(request.keys, found.ItemId)

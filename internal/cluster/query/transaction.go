@@ -65,7 +65,7 @@ func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID c
 	if record.Commodity != 0 {
 		targets = append(targets, makeSlotTarget(command.BookSlot(record.Commodity)))
 	}
-	trimToSlots(record, reply.slots)
+	history.TrimToSlots(record, reply.slots)
 	return record, reply.clock, s.addParts(ctx, record, reply.slots, targets)
 }
 
@@ -81,7 +81,7 @@ func (s *Service) addParts(ctx context.Context, record *meridianv1.TransactionRe
 		}
 		// Ranges only shrink, so one that has a slot outside the earlier ones is disjoint from them.
 		for _, part := range parts {
-			trimToSlots(part, reply.slots)
+			history.TrimToSlots(part, reply.slots)
 			record.Effects = append(record.Effects, part.Effects...)
 		}
 		covered = reply.slots
