@@ -51,6 +51,7 @@ type Action struct {
 	//	*Action_FreezeAccount
 	//	*Action_HaltBook
 	//	*Action_SetBookFees
+	//	*Action_PublishCatalog
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,6 +221,15 @@ func (x *Action) GetSetBookFees() *SetBookFees {
 	return nil
 }
 
+func (x *Action) GetPublishCatalog() *PublishCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Action_PublishCatalog); ok {
+			return x.PublishCatalog
+		}
+	}
+	return nil
+}
+
 type isAction_Body interface {
 	isAction_Body()
 }
@@ -268,6 +278,10 @@ type Action_SetBookFees struct {
 	SetBookFees *SetBookFees `protobuf:"bytes,20,opt,name=set_book_fees,json=setBookFees,proto3,oneof"`
 }
 
+type Action_PublishCatalog struct {
+	PublishCatalog *PublishCatalog `protobuf:"bytes,30,opt,name=publish_catalog,json=publishCatalog,proto3,oneof"`
+}
+
 func (*Action_Transaction) isAction_Body() {}
 
 func (*Action_Checkout) isAction_Body() {}
@@ -289,6 +303,8 @@ func (*Action_FreezeAccount) isAction_Body() {}
 func (*Action_HaltBook) isAction_Body() {}
 
 func (*Action_SetBookFees) isAction_Body() {}
+
+func (*Action_PublishCatalog) isAction_Body() {}
 
 // Transaction is the general action. Preconditions are checked against the state before it. Operations
 // then apply in order, each to the result of the earlier ones, and any number of them may name one item.
@@ -2703,7 +2719,7 @@ var File_meridian_v1_action_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_action_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xbc\x06\n" +
+	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x19meridian/v1/catalog.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\x84\a\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
@@ -2723,7 +2739,8 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x0eimport_account\x18\f \x01(\v2\x1a.meridian.v1.ImportAccountH\x00R\rimportAccount\x12C\n" +
 	"\x0efreeze_account\x18\r \x01(\v2\x1a.meridian.v1.FreezeAccountH\x00R\rfreezeAccount\x124\n" +
 	"\thalt_book\x18\x0e \x01(\v2\x15.meridian.v1.HaltBookH\x00R\bhaltBook\x12>\n" +
-	"\rset_book_fees\x18\x14 \x01(\v2\x18.meridian.v1.SetBookFeesH\x00R\vsetBookFeesB\x06\n" +
+	"\rset_book_fees\x18\x14 \x01(\v2\x18.meridian.v1.SetBookFeesH\x00R\vsetBookFees\x12F\n" +
+	"\x0fpublish_catalog\x18\x1e \x01(\v2\x1b.meridian.v1.PublishCatalogH\x00R\x0epublishCatalogB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\vTransaction\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
@@ -2966,11 +2983,12 @@ var file_meridian_v1_action_proto_goTypes = []any{
 	(*OrderResult)(nil),       // 29: meridian.v1.OrderResult
 	(*Session)(nil),           // 30: meridian.v1.Session
 	(*Lease)(nil),             // 31: meridian.v1.Lease
-	(*LocationRange)(nil),     // 32: meridian.v1.LocationRange
-	(Side)(0),                 // 33: meridian.v1.Side
-	(*Wallet)(nil),            // 34: meridian.v1.Wallet
-	(*ItemColumns)(nil),       // 35: meridian.v1.ItemColumns
-	(*BookFees)(nil),          // 36: meridian.v1.BookFees
+	(*PublishCatalog)(nil),    // 32: meridian.v1.PublishCatalog
+	(*LocationRange)(nil),     // 33: meridian.v1.LocationRange
+	(Side)(0),                 // 34: meridian.v1.Side
+	(*Wallet)(nil),            // 35: meridian.v1.Wallet
+	(*ItemColumns)(nil),       // 36: meridian.v1.ItemColumns
+	(*BookFees)(nil),          // 37: meridian.v1.BookFees
 }
 var file_meridian_v1_action_proto_depIdxs = []int32{
 	30, // 0: meridian.v1.Action.session:type_name -> meridian.v1.Session
@@ -2986,33 +3004,34 @@ var file_meridian_v1_action_proto_depIdxs = []int32{
 	25, // 10: meridian.v1.Action.freeze_account:type_name -> meridian.v1.FreezeAccount
 	26, // 11: meridian.v1.Action.halt_book:type_name -> meridian.v1.HaltBook
 	27, // 12: meridian.v1.Action.set_book_fees:type_name -> meridian.v1.SetBookFees
-	2,  // 13: meridian.v1.Transaction.operations:type_name -> meridian.v1.Operation
-	14, // 14: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
-	3,  // 15: meridian.v1.Operation.mint_item:type_name -> meridian.v1.MintItem
-	4,  // 16: meridian.v1.Operation.burn_item:type_name -> meridian.v1.BurnItem
-	5,  // 17: meridian.v1.Operation.move_item:type_name -> meridian.v1.MoveItem
-	6,  // 18: meridian.v1.Operation.split_item:type_name -> meridian.v1.SplitItem
-	7,  // 19: meridian.v1.Operation.merge_items:type_name -> meridian.v1.MergeItems
-	8,  // 20: meridian.v1.Operation.set_attributes:type_name -> meridian.v1.SetAttributes
-	9,  // 21: meridian.v1.Operation.mint_money:type_name -> meridian.v1.MintMoney
-	10, // 22: meridian.v1.Operation.burn_money:type_name -> meridian.v1.BurnMoney
-	11, // 23: meridian.v1.Operation.pay:type_name -> meridian.v1.Pay
-	12, // 24: meridian.v1.Operation.set_claim:type_name -> meridian.v1.SetClaim
-	13, // 25: meridian.v1.Operation.set_draw_locations:type_name -> meridian.v1.SetDrawLocations
-	32, // 26: meridian.v1.SetDrawLocations.locations:type_name -> meridian.v1.LocationRange
-	15, // 27: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
-	16, // 28: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
-	17, // 29: meridian.v1.Precondition.time:type_name -> meridian.v1.TimePrecondition
-	33, // 30: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
-	34, // 31: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
-	35, // 32: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
-	36, // 33: meridian.v1.SetBookFees.fees:type_name -> meridian.v1.BookFees
-	29, // 34: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	32, // 13: meridian.v1.Action.publish_catalog:type_name -> meridian.v1.PublishCatalog
+	2,  // 14: meridian.v1.Transaction.operations:type_name -> meridian.v1.Operation
+	14, // 15: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
+	3,  // 16: meridian.v1.Operation.mint_item:type_name -> meridian.v1.MintItem
+	4,  // 17: meridian.v1.Operation.burn_item:type_name -> meridian.v1.BurnItem
+	5,  // 18: meridian.v1.Operation.move_item:type_name -> meridian.v1.MoveItem
+	6,  // 19: meridian.v1.Operation.split_item:type_name -> meridian.v1.SplitItem
+	7,  // 20: meridian.v1.Operation.merge_items:type_name -> meridian.v1.MergeItems
+	8,  // 21: meridian.v1.Operation.set_attributes:type_name -> meridian.v1.SetAttributes
+	9,  // 22: meridian.v1.Operation.mint_money:type_name -> meridian.v1.MintMoney
+	10, // 23: meridian.v1.Operation.burn_money:type_name -> meridian.v1.BurnMoney
+	11, // 24: meridian.v1.Operation.pay:type_name -> meridian.v1.Pay
+	12, // 25: meridian.v1.Operation.set_claim:type_name -> meridian.v1.SetClaim
+	13, // 26: meridian.v1.Operation.set_draw_locations:type_name -> meridian.v1.SetDrawLocations
+	33, // 27: meridian.v1.SetDrawLocations.locations:type_name -> meridian.v1.LocationRange
+	15, // 28: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
+	16, // 29: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
+	17, // 30: meridian.v1.Precondition.time:type_name -> meridian.v1.TimePrecondition
+	34, // 31: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
+	35, // 32: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
+	36, // 33: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
+	37, // 34: meridian.v1.SetBookFees.fees:type_name -> meridian.v1.BookFees
+	29, // 35: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_action_proto_init() }
@@ -3020,6 +3039,7 @@ func file_meridian_v1_action_proto_init() {
 	if File_meridian_v1_action_proto != nil {
 		return
 	}
+	file_meridian_v1_catalog_proto_init()
 	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_action_proto_msgTypes[0].OneofWrappers = []any{
@@ -3034,6 +3054,7 @@ func file_meridian_v1_action_proto_init() {
 		(*Action_FreezeAccount)(nil),
 		(*Action_HaltBook)(nil),
 		(*Action_SetBookFees)(nil),
+		(*Action_PublishCatalog)(nil),
 	}
 	file_meridian_v1_action_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_MintItem)(nil),

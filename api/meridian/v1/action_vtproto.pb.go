@@ -151,6 +151,15 @@ func (m *Action_SetBookFees) CloneVT() isAction_Body {
 	return r
 }
 
+func (m *Action_PublishCatalog) CloneVT() isAction_Body {
+	if m == nil {
+		return (*Action_PublishCatalog)(nil)
+	}
+	r := new(Action_PublishCatalog)
+	r.PublishCatalog = m.PublishCatalog.CloneVT()
+	return r
+}
+
 func (m *Transaction) CloneVT() *Transaction {
 	if m == nil {
 		return (*Transaction)(nil)
@@ -1275,6 +1284,31 @@ func (this *Action_SetBookFees) EqualVT(thatIface isAction_Body) bool {
 		}
 		if q == nil {
 			q = &SetBookFees{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Action_PublishCatalog) EqualVT(thatIface isAction_Body) bool {
+	that, ok := thatIface.(*Action_PublishCatalog)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PublishCatalog, that.PublishCatalog; p != q {
+		if p == nil {
+			p = &PublishCatalog{}
+		}
+		if q == nil {
+			q = &PublishCatalog{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2879,6 +2913,27 @@ func (m *Action_SetBookFees) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Action_PublishCatalog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Action_PublishCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PublishCatalog != nil {
+		size, err := m.PublishCatalog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5142,6 +5197,18 @@ func (m *Action_SetBookFees) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Action_PublishCatalog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PublishCatalog != nil {
+		l = m.PublishCatalog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Transaction) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6635,6 +6702,47 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Action_SetBookFees{SetBookFees: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublishCatalog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Action_PublishCatalog); ok {
+				if err := oneof.PublishCatalog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PublishCatalog{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Action_PublishCatalog{PublishCatalog: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -86,6 +86,10 @@ const (
 	EffectType_EFFECT_TYPE_FILL_REPORTED EffectType = 38
 	// The same for an order that the ledger closed, because it expired or its account was frozen. quantity is its remainder.
 	EffectType_EFFECT_TYPE_EXPIRY_REPORTED EffectType = 39
+	// account (2^64 - 1), key (the version), attributes (the encoded Catalog).
+	EffectType_EFFECT_TYPE_CATALOG_PUBLISHED EffectType = 45
+	// account (2^64 - 1), key (the version). No later transaction follows an earlier version.
+	EffectType_EFFECT_TYPE_CATALOG_ENFORCED EffectType = 46
 	// Book effects (50 and above) all set commodity. Those of a resting order (50 to 54) also set attributes to its
 	// metadata, and container_id to its delivery_container_id.
 	// An order now rests behind the others at its price: account, order_id, side, price, quantity, expire_time.
@@ -150,6 +154,8 @@ var (
 		37: "EFFECT_TYPE_DRAW_LOCATIONS_SET",
 		38: "EFFECT_TYPE_FILL_REPORTED",
 		39: "EFFECT_TYPE_EXPIRY_REPORTED",
+		45: "EFFECT_TYPE_CATALOG_PUBLISHED",
+		46: "EFFECT_TYPE_CATALOG_ENFORCED",
 		50: "EFFECT_TYPE_ORDER_RESTED",
 		51: "EFFECT_TYPE_ORDER_FILLED",
 		52: "EFFECT_TYPE_ORDER_CANCELLED",
@@ -191,6 +197,8 @@ var (
 		"EFFECT_TYPE_DRAW_LOCATIONS_SET":  37,
 		"EFFECT_TYPE_FILL_REPORTED":       38,
 		"EFFECT_TYPE_EXPIRY_REPORTED":     39,
+		"EFFECT_TYPE_CATALOG_PUBLISHED":   45,
+		"EFFECT_TYPE_CATALOG_ENFORCED":    46,
 		"EFFECT_TYPE_ORDER_RESTED":        50,
 		"EFFECT_TYPE_ORDER_FILLED":        51,
 		"EFFECT_TYPE_ORDER_CANCELLED":     52,
@@ -244,7 +252,7 @@ type TransactionRecord struct {
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A Transaction's kind, or one of the ledger's, which start with a dot: ".checkout", ".extend_lease",
 	// ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
-	// ".set_book_fees", ".settlement", ".expiry", ".freeze_cancellation",
+	// ".set_book_fees", ".publish_catalog", ".enforce_catalog", ".settlement", ".expiry", ".freeze_cancellation",
 	// ".revocation" and ".open_session", which has no effects: its actor is the
 	// location and its result's epoch is the incarnation. An operator's CloseSession is recorded in the same
 	// way, as ".close_session" with no request ID.
@@ -268,6 +276,8 @@ type TransactionRecord struct {
 	Error *Error `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
 	// A hash of the action's body.
 	Fingerprint uint64 `protobuf:"fixed64,17,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The Credential.id of the sender. It is 0 in the ledger's own transactions, and before cluster version 6.
+	CredentialId uint64 `protobuf:"varint,25,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// Set only by the feed, in the few records at the cut of a restored backup. Copy it to Position.restore_id.
 	RestoreId     uint32 `protobuf:"varint,30,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -426,6 +436,13 @@ func (x *TransactionRecord) GetError() *Error {
 func (x *TransactionRecord) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *TransactionRecord) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
 	}
 	return 0
 }
@@ -783,7 +800,9 @@ type ListHistory struct {
 	Kind string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// With account, keeps a page under 4 MiB. A record with over 2 MiB of effects then ends its page, and the next page starts with
 	// a record of the same transaction that has the following effects.
-	SplitRecords  bool `protobuf:"varint,8,opt,name=split_records,json=splitRecords,proto3" json:"split_records,omitempty"`
+	SplitRecords bool `protobuf:"varint,8,opt,name=split_records,json=splitRecords,proto3" json:"split_records,omitempty"`
+	// With account or related_account: only the records that have this credential_id, which for account are its own actions.
+	CredentialId  uint64 `protobuf:"varint,20,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +898,13 @@ func (x *ListHistory) GetSplitRecords() bool {
 		return x.SplitRecords
 	}
 	return false
+}
+
+func (x *ListHistory) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
 }
 
 type HistoryPage struct {
@@ -1093,7 +1119,9 @@ type FeedRequest struct {
 	// Omits the transactions before this timestamp. Unlike a position, it is valid on any cluster.
 	StartTimestamp int64 `protobuf:"varint,10,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	// If not 0, ends the stream once it has every transaction before this timestamp, and omits the later ones.
-	EndTimestamp  int64 `protobuf:"varint,11,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	EndTimestamp int64 `protobuf:"varint,11,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	// If not 0, omits the transactions that have another credential_id, or none.
+	CredentialId  uint64 `protobuf:"varint,20,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1198,13 @@ func (x *FeedRequest) GetEndTimestamp() int64 {
 	return 0
 }
 
+func (x *FeedRequest) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
 // FeedBatch holds whole committed transactions in serial order.
 type FeedBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1238,7 +1273,7 @@ var File_meridian_v1_history_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xa2\x05\n" +
+	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xc7\x05\n" +
 	"\x11TransactionRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x14\n" +
@@ -1259,7 +1294,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x06market\x18\x12 \x01(\rR\x06market\x121\n" +
 	"\x06result\x18\x0f \x01(\v2\x19.meridian.v1.ActionResultR\x06result\x12(\n" +
 	"\x05error\x18\x10 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12 \n" +
-	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12\x1d\n" +
+	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12#\n" +
+	"\rcredential_id\x18\x19 \x01(\x04R\fcredentialId\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xd9\x06\n" +
 	"\x06Effect\x12+\n" +
@@ -1300,7 +1336,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x03 \x01(\rR\trestoreId\x12#\n" +
-	"\reffect_offset\x18\x04 \x01(\rR\feffectOffset\"\xa9\x02\n" +
+	"\reffect_offset\x18\x04 \x01(\rR\feffectOffset\"\xce\x02\n" +
 	"\vListHistory\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tcommodity\x18\x02 \x01(\rR\tcommodity\x12\x16\n" +
@@ -1310,7 +1346,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x06before\x18\x05 \x01(\v2\x15.meridian.v1.PositionR\x06before\x12#\n" +
 	"\rmin_timestamp\x18\x06 \x01(\x03R\fminTimestamp\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12#\n" +
-	"\rsplit_records\x18\b \x01(\bR\fsplitRecords\"\x8a\x01\n" +
+	"\rsplit_records\x18\b \x01(\bR\fsplitRecords\x12#\n" +
+	"\rcredential_id\x18\x14 \x01(\x04R\fcredentialId\"\x8a\x01\n" +
 	"\vHistoryPage\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x04next\x12\x16\n" +
@@ -1324,7 +1361,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12%\n" +
-	"\x0eomit_ancestors\x18\x04 \x01(\bR\romitAncestors\"\x83\x02\n" +
+	"\x0eomit_ancestors\x18\x04 \x01(\bR\romitAncestors\"\xa8\x02\n" +
 	"\vFeedRequest\x12+\n" +
 	"\x05after\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\x05after\x12&\n" +
 	"\x0fstop_at_present\x18\x02 \x01(\bR\rstopAtPresent\x12!\n" +
@@ -1332,12 +1369,14 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x13accept_record_parts\x18\x04 \x01(\bR\x11acceptRecordParts\x12'\n" +
 	"\x0fstart_timestamp\x18\n" +
 	" \x01(\x03R\x0estartTimestamp\x12#\n" +
-	"\rend_timestamp\x18\v \x01(\x03R\fendTimestamp\"\x99\x01\n" +
+	"\rend_timestamp\x18\v \x01(\x03R\fendTimestamp\x12#\n" +
+	"\rcredential_id\x18\x14 \x01(\x04R\fcredentialId\"\x99\x01\n" +
 	"\tFeedBatch\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +
 	"\vrecord_part\x18\x03 \x01(\fR\n" +
-	"recordPart*\xd3\t\n" +
+	"recordPart*\x98\n" +
+	"\n" +
 	"\n" +
 	"EffectType\x12\x1b\n" +
 	"\x17EFFECT_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1368,7 +1407,9 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x1bEFFECT_TYPE_SESSION_REVOKED\x10$\x12\"\n" +
 	"\x1eEFFECT_TYPE_DRAW_LOCATIONS_SET\x10%\x12\x1d\n" +
 	"\x19EFFECT_TYPE_FILL_REPORTED\x10&\x12\x1f\n" +
-	"\x1bEFFECT_TYPE_EXPIRY_REPORTED\x10'\x12\x1c\n" +
+	"\x1bEFFECT_TYPE_EXPIRY_REPORTED\x10'\x12!\n" +
+	"\x1dEFFECT_TYPE_CATALOG_PUBLISHED\x10-\x12 \n" +
+	"\x1cEFFECT_TYPE_CATALOG_ENFORCED\x10.\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_RESTED\x102\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_FILLED\x103\x12\x1f\n" +
 	"\x1bEFFECT_TYPE_ORDER_CANCELLED\x104\x12\x1d\n" +

@@ -37,6 +37,7 @@ func (m *TransactionRecord) CloneVT() *TransactionRecord {
 	r.Result = m.Result.CloneVT()
 	r.Error = m.Error.CloneVT()
 	r.Fingerprint = m.Fingerprint
+	r.CredentialId = m.CredentialId
 	r.RestoreId = m.RestoreId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -174,6 +175,7 @@ func (m *ListHistory) CloneVT() *ListHistory {
 	r.MinTimestamp = m.MinTimestamp
 	r.Kind = m.Kind
 	r.SplitRecords = m.SplitRecords
+	r.CredentialId = m.CredentialId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -272,6 +274,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.AcceptRecordParts = m.AcceptRecordParts
 	r.StartTimestamp = m.StartTimestamp
 	r.EndTimestamp = m.EndTimestamp
+	r.CredentialId = m.CredentialId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -410,6 +413,9 @@ func (this *TransactionRecord) EqualVT(that *TransactionRecord) bool {
 		return false
 	}
 	if this.Market != that.Market {
+		return false
+	}
+	if this.CredentialId != that.CredentialId {
 		return false
 	}
 	if this.RestoreId != that.RestoreId {
@@ -603,6 +609,9 @@ func (this *ListHistory) EqualVT(that *ListHistory) bool {
 	if this.Market != that.Market {
 		return false
 	}
+	if this.CredentialId != that.CredentialId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -729,6 +738,9 @@ func (this *FeedRequest) EqualVT(that *FeedRequest) bool {
 	if this.EndTimestamp != that.EndTimestamp {
 		return false
 	}
+	if this.CredentialId != that.CredentialId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -814,6 +826,13 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.CredentialId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Market != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
@@ -1291,6 +1310,13 @@ func (m *ListHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CredentialId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Market != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Market))
 		i--
@@ -1553,6 +1579,13 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CredentialId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.EndTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTimestamp))
 		i--
@@ -1749,6 +1782,9 @@ func (m *TransactionRecord) SizeVT() (n int) {
 	if m.Market != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
+	if m.CredentialId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CredentialId))
+	}
 	if m.RestoreId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
@@ -1913,6 +1949,9 @@ func (m *ListHistory) SizeVT() (n int) {
 	if m.Market != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Market))
 	}
+	if m.CredentialId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CredentialId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2008,6 +2047,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 	}
 	if m.EndTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTimestamp))
+	}
+	if m.CredentialId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CredentialId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2646,6 +2688,25 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Market |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialId", wireType)
+			}
+			m.CredentialId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CredentialId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3718,6 +3779,25 @@ func (m *ListHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialId", wireType)
+			}
+			m.CredentialId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CredentialId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4320,6 +4400,25 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialId", wireType)
+			}
+			m.CredentialId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CredentialId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -170,6 +170,7 @@ type Request struct {
 	//	*Request_GetRoutes
 	//	*Request_Subscribe
 	//	*Request_FollowCluster
+	//	*Request_GetCatalog
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +353,15 @@ func (x *Request) GetFollowCluster() *FollowCluster {
 	return nil
 }
 
+func (x *Request) GetGetCatalog() *GetCatalog {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetCatalog); ok {
+			return x.GetCatalog
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -412,6 +422,10 @@ type Request_FollowCluster struct {
 	FollowCluster *FollowCluster `protobuf:"bytes,16,opt,name=follow_cluster,json=followCluster,proto3,oneof"`
 }
 
+type Request_GetCatalog struct {
+	GetCatalog *GetCatalog `protobuf:"bytes,30,opt,name=get_catalog,json=getCatalog,proto3,oneof"`
+}
+
 func (*Request_Action) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
@@ -440,6 +454,8 @@ func (*Request_Subscribe) isRequest_Body() {}
 
 func (*Request_FollowCluster) isRequest_Body() {}
 
+func (*Request_GetCatalog) isRequest_Body() {}
+
 // Response has error, or else the field that answers the request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -457,6 +473,7 @@ type Response struct {
 	Transaction *TransactionRecord `protobuf:"bytes,10,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Routes      *Routes            `protobuf:"bytes,11,opt,name=routes,proto3" json:"routes,omitempty"`
 	NodeAdvice  *NodeAdvice        `protobuf:"bytes,12,opt,name=node_advice,json=nodeAdvice,proto3" json:"node_advice,omitempty"`
+	Catalog     *CatalogStatus     `protobuf:"bytes,30,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Only between nodes: the money and the item units of a mint quota that a node has leased.
 	QuotaShare    []uint64 `protobuf:"varint,100,rep,packed,name=quota_share,json=quotaShare,proto3" json:"quota_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -573,6 +590,13 @@ func (x *Response) GetRoutes() *Routes {
 func (x *Response) GetNodeAdvice() *NodeAdvice {
 	if x != nil {
 		return x.NodeAdvice
+	}
+	return nil
+}
+
+func (x *Response) GetCatalog() *CatalogStatus {
+	if x != nil {
+		return x.Catalog
 	}
 	return nil
 }
@@ -1177,7 +1201,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x1emeridian/v1/notification.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/catalog.proto\x1a\x19meridian/v1/history.proto\x1a\x1emeridian/v1/notification.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
 	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"\xc4\x01\n" +
@@ -1186,7 +1210,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12D\n" +
 	"\rnotifications\x18\x03 \x03(\v2\x1e.meridian.v1.NotificationBatchR\rnotifications\x12\x1f\n" +
 	"\vis_stopping\x18\b \x01(\bR\n" +
-	"isStopping\"\x96\a\n" +
+	"isStopping\"\xd2\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -1207,8 +1231,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutes\x126\n" +
 	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribe\x12C\n" +
-	"\x0efollow_cluster\x18\x10 \x01(\v2\x1a.meridian.v1.FollowClusterH\x00R\rfollowClusterB\x06\n" +
-	"\x04body\"\xd7\x04\n" +
+	"\x0efollow_cluster\x18\x10 \x01(\v2\x1a.meridian.v1.FollowClusterH\x00R\rfollowCluster\x12:\n" +
+	"\vget_catalog\x18\x1e \x01(\v2\x17.meridian.v1.GetCatalogH\x00R\n" +
+	"getCatalogB\x06\n" +
+	"\x04body\"\x8d\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12\x1c\n" +
@@ -1223,7 +1249,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
 	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\x128\n" +
 	"\vnode_advice\x18\f \x01(\v2\x17.meridian.v1.NodeAdviceR\n" +
-	"nodeAdvice\x12\x1f\n" +
+	"nodeAdvice\x124\n" +
+	"\acatalog\x18\x1e \x01(\v2\x1a.meridian.v1.CatalogStatusR\acatalog\x12\x1f\n" +
 	"\vquota_share\x18d \x03(\x04R\n" +
 	"quotaShare\"\x91\x01\n" +
 	"\x0eResolveRequest\x12\x14\n" +
@@ -1312,16 +1339,18 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*GetTransaction)(nil),    // 19: meridian.v1.GetTransaction
 	(*GetProvenance)(nil),     // 20: meridian.v1.GetProvenance
 	(*Subscribe)(nil),         // 21: meridian.v1.Subscribe
-	(*Error)(nil),             // 22: meridian.v1.Error
-	(*ActionResult)(nil),      // 23: meridian.v1.ActionResult
-	(*ReadResult)(nil),        // 24: meridian.v1.ReadResult
-	(*OrderList)(nil),         // 25: meridian.v1.OrderList
-	(*ItemLocation)(nil),      // 26: meridian.v1.ItemLocation
-	(*HistoryPage)(nil),       // 27: meridian.v1.HistoryPage
-	(*TransactionRecord)(nil), // 28: meridian.v1.TransactionRecord
-	(*Session)(nil),           // 29: meridian.v1.Session
-	(*FeedRequest)(nil),       // 30: meridian.v1.FeedRequest
-	(*FeedBatch)(nil),         // 31: meridian.v1.FeedBatch
+	(*GetCatalog)(nil),        // 22: meridian.v1.GetCatalog
+	(*Error)(nil),             // 23: meridian.v1.Error
+	(*ActionResult)(nil),      // 24: meridian.v1.ActionResult
+	(*ReadResult)(nil),        // 25: meridian.v1.ReadResult
+	(*OrderList)(nil),         // 26: meridian.v1.OrderList
+	(*ItemLocation)(nil),      // 27: meridian.v1.ItemLocation
+	(*HistoryPage)(nil),       // 28: meridian.v1.HistoryPage
+	(*TransactionRecord)(nil), // 29: meridian.v1.TransactionRecord
+	(*CatalogStatus)(nil),     // 30: meridian.v1.CatalogStatus
+	(*Session)(nil),           // 31: meridian.v1.Session
+	(*FeedRequest)(nil),       // 32: meridian.v1.FeedRequest
+	(*FeedBatch)(nil),         // 33: meridian.v1.FeedBatch
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
@@ -1342,32 +1371,34 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	11, // 15: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
 	21, // 16: meridian.v1.Request.subscribe:type_name -> meridian.v1.Subscribe
 	9,  // 17: meridian.v1.Request.follow_cluster:type_name -> meridian.v1.FollowCluster
-	22, // 18: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	23, // 19: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	24, // 20: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 21: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	25, // 22: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	26, // 23: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	27, // 24: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	28, // 25: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	12, // 26: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
-	10, // 27: meridian.v1.Response.node_advice:type_name -> meridian.v1.NodeAdvice
-	29, // 28: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	29, // 29: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	29, // 30: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 31: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 32: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	30, // 33: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	21, // 34: meridian.v1.Ledger.Notifications:input_type -> meridian.v1.Subscribe
-	1,  // 35: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 36: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	31, // 37: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	13, // 38: meridian.v1.Ledger.Notifications:output_type -> meridian.v1.NotificationBatch
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 18: meridian.v1.Request.get_catalog:type_name -> meridian.v1.GetCatalog
+	23, // 19: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	24, // 20: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	25, // 21: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 22: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	26, // 23: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	27, // 24: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	28, // 25: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	29, // 26: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	12, // 27: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
+	10, // 28: meridian.v1.Response.node_advice:type_name -> meridian.v1.NodeAdvice
+	30, // 29: meridian.v1.Response.catalog:type_name -> meridian.v1.CatalogStatus
+	31, // 30: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	31, // 31: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	31, // 32: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 33: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 34: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	32, // 35: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	21, // 36: meridian.v1.Ledger.Notifications:input_type -> meridian.v1.Subscribe
+	1,  // 37: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 38: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	33, // 39: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	13, // 40: meridian.v1.Ledger.Notifications:output_type -> meridian.v1.NotificationBatch
+	37, // [37:41] is the sub-list for method output_type
+	33, // [33:37] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -1376,6 +1407,7 @@ func file_meridian_v1_ledger_proto_init() {
 		return
 	}
 	file_meridian_v1_action_proto_init()
+	file_meridian_v1_catalog_proto_init()
 	file_meridian_v1_history_proto_init()
 	file_meridian_v1_notification_proto_init()
 	file_meridian_v1_read_proto_init()
@@ -1395,6 +1427,7 @@ func file_meridian_v1_ledger_proto_init() {
 		(*Request_GetRoutes)(nil),
 		(*Request_Subscribe)(nil),
 		(*Request_FollowCluster)(nil),
+		(*Request_GetCatalog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

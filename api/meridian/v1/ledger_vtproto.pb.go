@@ -229,6 +229,15 @@ func (m *Request_FollowCluster) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_GetCatalog) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetCatalog)(nil)
+	}
+	r := new(Request_GetCatalog)
+	r.GetCatalog = m.GetCatalog.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -246,6 +255,7 @@ func (m *Response) CloneVT() *Response {
 	r.Transaction = m.Transaction.CloneVT()
 	r.Routes = m.Routes.CloneVT()
 	r.NodeAdvice = m.NodeAdvice.CloneVT()
+	r.Catalog = m.Catalog.CloneVT()
 	if rhs := m.QuotaShare; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -948,6 +958,31 @@ func (this *Request_FollowCluster) EqualVT(thatIface isRequest_Body) bool {
 	return true
 }
 
+func (this *Request_GetCatalog) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_GetCatalog)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetCatalog, that.GetCatalog; p != q {
+		if p == nil {
+			p = &GetCatalog{}
+		}
+		if q == nil {
+			q = &GetCatalog{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Response) EqualVT(that *Response) bool {
 	if this == that {
 		return true
@@ -988,6 +1023,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.NodeAdvice.EqualVT(that.NodeAdvice) {
+		return false
+	}
+	if !this.Catalog.EqualVT(that.Catalog) {
 		return false
 	}
 	if len(this.QuotaShare) != len(that.QuotaShare) {
@@ -1715,6 +1753,27 @@ func (m *Request_FollowCluster) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_GetCatalog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetCatalog != nil {
+		size, err := m.GetCatalog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1766,6 +1825,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Catalog != nil {
+		size, err := m.Catalog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.NodeAdvice != nil {
 		size, err := m.NodeAdvice.MarshalToSizedBufferVT(dAtA[:i])
@@ -2643,6 +2714,18 @@ func (m *Request_FollowCluster) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_GetCatalog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetCatalog != nil {
+		l = m.GetCatalog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2694,6 +2777,10 @@ func (m *Response) SizeVT() (n int) {
 	if m.NodeAdvice != nil {
 		l = m.NodeAdvice.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Catalog != nil {
+		l = m.Catalog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.QuotaShare) > 0 {
 		l = 0
@@ -3818,6 +3905,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_FollowCluster{FollowCluster: v}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetCatalog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetCatalog); ok {
+				if err := oneof.GetCatalog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetCatalog{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetCatalog{GetCatalog: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4264,6 +4392,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.NodeAdvice = &NodeAdvice{}
 			}
 			if err := m.NodeAdvice.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Catalog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Catalog == nil {
+				m.Catalog = &CatalogStatus{}
+			}
+			if err := m.Catalog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

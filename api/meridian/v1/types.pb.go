@@ -74,6 +74,12 @@ const (
 	Code_CODE_ORDER_NOT_FILLED Code = 420
 	// The market has a location, and the order's stack or delivery container is not there.
 	Code_CODE_WRONG_LOCATION Code = 421
+	// The rules of the Catalog. Error.item_type or Error.currency names the subject.
+	// A mint or an import names an item type or a currency that is not defined.
+	Code_CODE_UNDEFINED_TYPE       Code = 430
+	Code_CODE_NOT_TRANSFERABLE     Code = 431
+	Code_CODE_STACK_LIMIT_EXCEEDED Code = 432
+	Code_CODE_NOT_A_CONTAINER      Code = 433
 )
 
 // Enum value maps for Code.
@@ -112,6 +118,10 @@ var (
 		416: "CODE_DRAW_NOT_ALLOWED",
 		420: "CODE_ORDER_NOT_FILLED",
 		421: "CODE_WRONG_LOCATION",
+		430: "CODE_UNDEFINED_TYPE",
+		431: "CODE_NOT_TRANSFERABLE",
+		432: "CODE_STACK_LIMIT_EXCEEDED",
+		433: "CODE_NOT_A_CONTAINER",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                    0,
@@ -147,6 +157,10 @@ var (
 		"CODE_DRAW_NOT_ALLOWED":      416,
 		"CODE_ORDER_NOT_FILLED":      420,
 		"CODE_WRONG_LOCATION":        421,
+		"CODE_UNDEFINED_TYPE":        430,
+		"CODE_NOT_TRANSFERABLE":      431,
+		"CODE_STACK_LIMIT_EXCEEDED":  432,
+		"CODE_NOT_A_CONTAINER":       433,
 	}
 )
 
@@ -243,6 +257,7 @@ type Error struct {
 	OrderId      uint64 `protobuf:"varint,8,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// CODE_REQUEST_CLOSED. Unset if the first release closed the ID, which applies to every action.
 	Closure       *Closure `protobuf:"bytes,9,opt,name=closure,proto3" json:"closure,omitempty"`
+	ItemType      uint32   `protobuf:"varint,20,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +353,13 @@ func (x *Error) GetClosure() *Closure {
 		return x.Closure
 	}
 	return nil
+}
+
+func (x *Error) GetItemType() uint32 {
+	if x != nil {
+		return x.ItemType
+	}
+	return 0
 }
 
 // Closure describes the ResolveRequest that closed a request ID.
@@ -823,7 +845,7 @@ var File_meridian_v1_types_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/types.proto\x12\vmeridian.v1\"\xad\x02\n" +
+	"\x17meridian/v1/types.proto\x12\vmeridian.v1\"\xca\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.meridian.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -833,7 +855,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bcurrency\x18\x06 \x01(\rR\bcurrency\x12#\n" +
 	"\rcurrent_epoch\x18\a \x01(\x04R\fcurrentEpoch\x12\x19\n" +
 	"\border_id\x18\b \x01(\x04R\aorderId\x12.\n" +
-	"\aclosure\x18\t \x01(\v2\x14.meridian.v1.ClosureR\aclosure\"|\n" +
+	"\aclosure\x18\t \x01(\v2\x14.meridian.v1.ClosureR\aclosure\x12\x1b\n" +
+	"\titem_type\x18\x14 \x01(\rR\bitemType\"|\n" +
 	"\aClosure\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\x04R\fcredentialId\x12'\n" +
 	"\x0fcredential_name\x18\x02 \x01(\tR\x0ecredentialName\x12#\n" +
@@ -872,7 +895,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bBookFees\x12\"\n" +
 	"\rsale_rate_ppm\x18\x01 \x01(\rR\vsaleRatePpm\x12&\n" +
 	"\x0fbroker_rate_ppm\x18\x02 \x01(\rR\rbrokerRatePpm\x12\x1c\n" +
-	"\trecipient\x18\x03 \x01(\x04R\trecipient*\xd9\x06\n" +
+	"\trecipient\x18\x03 \x01(\x04R\trecipient*\xca\a\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10d\x12\x17\n" +
@@ -906,7 +929,11 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x16CODE_CAPACITY_EXCEEDED\x10\x9f\x03\x12\x1a\n" +
 	"\x15CODE_DRAW_NOT_ALLOWED\x10\xa0\x03\x12\x1a\n" +
 	"\x15CODE_ORDER_NOT_FILLED\x10\xa4\x03\x12\x18\n" +
-	"\x13CODE_WRONG_LOCATION\x10\xa5\x03*9\n" +
+	"\x13CODE_WRONG_LOCATION\x10\xa5\x03\x12\x18\n" +
+	"\x13CODE_UNDEFINED_TYPE\x10\xae\x03\x12\x1a\n" +
+	"\x15CODE_NOT_TRANSFERABLE\x10\xaf\x03\x12\x1e\n" +
+	"\x19CODE_STACK_LIMIT_EXCEEDED\x10\xb0\x03\x12\x19\n" +
+	"\x14CODE_NOT_A_CONTAINER\x10\xb1\x03*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSIDE_BUY\x10\x01\x12\r\n" +

@@ -33,6 +33,7 @@ func (m *Error) CloneVT() *Error {
 	r.CurrentEpoch = m.CurrentEpoch
 	r.OrderId = m.OrderId
 	r.Closure = m.Closure.CloneVT()
+	r.ItemType = m.ItemType
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +237,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if !this.Closure.EqualVT(that.Closure) {
+		return false
+	}
+	if this.ItemType != that.ItemType {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -488,6 +492,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ItemType != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemType))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Closure != nil {
 		size, err := m.Closure.MarshalToSizedBufferVT(dAtA[:i])
@@ -1012,6 +1023,9 @@ func (m *Error) SizeVT() (n int) {
 		l = m.Closure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ItemType != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ItemType))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1410,6 +1424,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemType", wireType)
+			}
+			m.ItemType = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemType |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

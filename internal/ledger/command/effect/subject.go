@@ -57,6 +57,8 @@ var subjects = [...]Subject{
 	meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:  SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED:       SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED:     SubjectAccount,
+	meridianv1.EffectType_EFFECT_TYPE_CATALOG_PUBLISHED:   SubjectAccount,
+	meridianv1.EffectType_EFFECT_TYPE_CATALOG_ENFORCED:    SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED:     SubjectSession,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED:        SubjectBook,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:        SubjectBook,
