@@ -36,6 +36,7 @@ type Leg struct {
 // Order holds the parameters of a command that uses a book.
 type Order struct {
 	Commodity       uint32
+	Market          uint32
 	Side            meridianv1.Side
 	Price           int64
 	Quantity        int64
@@ -53,11 +54,12 @@ type OrderOptions struct {
 	IsFillOrKill bool
 }
 
-// BookQuery holds the parameters of a read of the book Order.Commodity.
+// BookQuery holds the parameters of a read of the book Order.BookID.
 type BookQuery struct {
 	Account     uint64
 	Depth       uint32
 	CandleCount uint32
+	MarketLimit uint32
 }
 
 // Command is a validated request. Its type says which fields apply. A decoded command's byte slices
@@ -101,7 +103,7 @@ type Command struct {
 	Payload  []byte
 }
 
-// UsesBook reports whether the book Order.Commodity decides the command.
+// UsesBook reports whether the book Order.BookID decides the command.
 func (c *Command) UsesBook() bool { return c.Order.Commodity != 0 }
 
 // ConfiguresBook reports whether the command changes only the settings of a book, and so has no BookOutcome.

@@ -15,7 +15,7 @@ const (
 	TypeReturn Type = 4
 	// TypePlaceOrder uses Order, OrderOptions, Metadata and Flag (immediate or cancel).
 	TypePlaceOrder Type = 5
-	// TypeCancelOrders uses Order.Commodity, IDs (orders) and Flag (all).
+	// TypeCancelOrders uses Order.BookID, IDs (orders) and Flag (all).
 	TypeCancelOrders Type = 6
 	// TypeAmendOrder uses Order and OrderOptions.
 	TypeAmendOrder Type = 7
@@ -23,9 +23,9 @@ const (
 	TypeImport Type = 8
 	// TypeFreezeAccount uses Flag (frozen) and Metadata (the note).
 	TypeFreezeAccount Type = 9
-	// TypeHaltBook uses Order.Commodity, Flag (halted) and Metadata (the note).
+	// TypeHaltBook uses Order.BookID, Flag (halted) and Metadata (the note).
 	TypeHaltBook Type = 10
-	// TypeSetBookFees uses Order.Commodity, Flag (not the default), Payload (an encoded meridianv1.BookFees), Metadata (the note) and,
+	// TypeSetBookFees uses Order.BookID, Flag (not the default), Payload (an encoded meridianv1.BookFees), Metadata (the note) and,
 	// from EntryVersion4 on, Number (the recipient, which has a leg, or 0).
 	TypeSetBookFees Type = 20
 

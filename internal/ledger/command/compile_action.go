@@ -28,7 +28,7 @@ func (c *Compiler) compileAction(action *meridianv1.Action) {
 	case *meridianv1.Action_PlaceOrder:
 		c.compilePlaceOrder(body.PlaceOrder)
 	case *meridianv1.Action_CancelOrders:
-		c.beginBookAction(TypeCancelOrders, "action.cancel_orders", body.CancelOrders.GetCommodity())
+		c.beginBookAction(TypeCancelOrders, "action.cancel_orders", GetBookID(body.CancelOrders))
 		c.setSelection("order_ids", body.CancelOrders.GetOrderIds(), MaxFillCount, "all", body.CancelOrders.GetAll())
 	case *meridianv1.Action_AmendOrder:
 		c.compileAmendOrder(body.AmendOrder)
@@ -39,7 +39,7 @@ func (c *Compiler) compileAction(action *meridianv1.Action) {
 		c.enterMessage("action.freeze_account")
 		c.compileSwitch(body.FreezeAccount.GetFrozen(), body.FreezeAccount.GetNote())
 	case *meridianv1.Action_HaltBook:
-		c.beginBookAction(TypeHaltBook, "action.halt_book", body.HaltBook.GetCommodity())
+		c.beginBookAction(TypeHaltBook, "action.halt_book", GetBookID(body.HaltBook))
 		c.compileSwitch(body.HaltBook.GetHalted(), body.HaltBook.GetNote())
 	case *meridianv1.Action_SetBookFees:
 		c.compileSetBookFees(body.SetBookFees)
@@ -122,10 +122,17 @@ func (c *Compiler) forbidSession() {
 	}
 }
 
-func (c *Compiler) beginBookAction(commandType Type, path string, commodity uint32) {
+func (c *Compiler) beginBookAction(commandType Type, path string, book BookID) {
 	c.enterMessage(path)
-	c.requireID("commodity", uint64(commodity))
-	c.command.Type, c.command.Order.Commodity = commandType, commodity
+	c.requireID("commodity", uint64(book.Commodity()))
+	c.requireMarket("market", book.Market())
+	c.command.Type, c.command.Order.Market, c.command.Order.Commodity = commandType, book.Market(), book.Commodity()
+}
+
+func (c *Compiler) requireMarket(field string, market uint32) {
+	if market > MaxMarket {
+		c.rejectArgument(field, "is %d, expected at most %d", market, MaxMarket)
+	}
 }
 
 // setOrderSize sets the price and the quantity, whose product the market may compute without overflow.
@@ -139,7 +146,7 @@ func (c *Compiler) setOrderSize(price, quantity int64) {
 }
 
 func (c *Compiler) compilePlaceOrder(place *meridianv1.PlaceOrder) {
-	c.beginBookAction(TypePlaceOrder, "action.place_order", place.GetCommodity())
+	c.beginBookAction(TypePlaceOrder, "action.place_order", GetBookID(place))
 	c.setOrderSize(place.GetPrice(), place.GetQuantity())
 	order := &c.command.Order
 	order.Side, order.Item, order.ExpireTime = place.GetSide(), place.GetItemId(), place.GetExpireTime()
@@ -166,7 +173,7 @@ func (c *Compiler) compilePlaceOrder(place *meridianv1.PlaceOrder) {
 }
 
 func (c *Compiler) compileAmendOrder(amend *meridianv1.AmendOrder) {
-	c.beginBookAction(TypeAmendOrder, "action.amend_order", amend.GetCommodity())
+	c.beginBookAction(TypeAmendOrder, "action.amend_order", GetBookID(amend))
 	c.requireID("order_id", amend.GetOrderId())
 	c.setOrderSize(amend.GetPrice(), amend.GetQuantity())
 	c.requireNonNegative("additional_funds", amend.GetAdditionalFunds())
@@ -176,7 +183,7 @@ func (c *Compiler) compileAmendOrder(amend *meridianv1.AmendOrder) {
 }
 
 func (c *Compiler) compileSetBookFees(setting *meridianv1.SetBookFees) {
-	c.beginBookAction(TypeSetBookFees, "action.set_book_fees", setting.GetCommodity())
+	c.beginBookAction(TypeSetBookFees, "action.set_book_fees", GetBookID(setting))
 	fees := setting.GetFees()
 	c.compileSwitch(fees != nil, setting.GetNote())
 	c.requireAtMost("fees.sale_rate_ppm", int(fees.GetSaleRatePpm()), MaxFeeRatePPM, "millionths")

@@ -54,6 +54,8 @@ func (c *Compiler) compileAccountQuery(query *meridianv1.AccountQuery, orderLimi
 	if query.Orders {
 		operation := c.addOperation(OperationReadOrders, "", account)
 		operation.Amount, operation.Asset, operation.Key = int64(orderLimit), query.AfterOrder.GetCommodity(), query.AfterOrder.GetOrderId()
+		c.requireMarket("after_order.market", query.AfterOrder.GetMarket())
+		operation.Container = uint64(query.AfterOrder.GetMarket())
 	} else if query.AfterOrder != nil {
 		c.rejectArgument("after_order", "is set, but orders is false")
 	}
@@ -88,14 +90,15 @@ func (c *Compiler) compileItemQuery(query *meridianv1.AccountQuery) {
 }
 
 func (c *Compiler) compileBookQuery(query *meridianv1.BookQuery) {
-	c.beginBookAction(TypeRead, "read.book", query.Commodity)
+	c.beginBookAction(TypeRead, "read.book", GetBookID(query))
 	c.requireAtMost("depth", int(query.Depth), MaxBookDepth, "price levels")
 	c.requireAtMost("candle_count", int(query.CandleCount), MaxCandleCount, "candles")
+	c.requireAtMost("market_limit", int(query.MarketLimit), MaxMarketPageSize, "markets")
 	if c.requireDistinctIDs("order_ids", query.OrderIds, MaxOrderPageSize); len(query.OrderIds) > 0 && query.Account == 0 {
 		c.rejectArgument("order_ids", "has %d elements, but account is 0", len(query.OrderIds))
 	}
 	c.command.IDs = append(c.command.IDs, query.OrderIds...)
-	c.command.BookQuery = BookQuery{Account: query.Account, Depth: query.Depth, CandleCount: query.CandleCount}
+	c.command.BookQuery = BookQuery{Account: query.Account, Depth: query.Depth, CandleCount: query.CandleCount, MarketLimit: query.MarketLimit}
 	c.command.Slot = BookSlot(query.Commodity)
 }
 

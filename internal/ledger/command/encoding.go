@@ -161,7 +161,7 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 	if mask&hasOrder != 0 {
 		order := &c.Order
 		for _, value := range [...]uint64{
-			uint64(order.Commodity), uint64(order.Side), uint64(order.Price), uint64(order.Quantity),
+			uint64(order.BookID()), uint64(order.Side), uint64(order.Price), uint64(order.Quantity),
 			order.Item, order.OrderID, uint64(order.ExpireTime), uint64(order.AdditionalFunds),
 		} {
 			buffer = codec.AppendUint(buffer, value)
@@ -184,7 +184,8 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 	}
 	if mask&hasBookQuery != 0 {
 		buffer = codec.AppendUint(buffer, c.BookQuery.Account)
-		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(c.BookQuery.Depth)), uint64(c.BookQuery.CandleCount))
+		// A query without MarketLimit keeps the encoding of the entries before EntryVersion7.
+		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(c.BookQuery.Depth)), uint64(c.BookQuery.MarketLimit)<<32|uint64(c.BookQuery.CandleCount))
 	}
 	if mask&hasMetadata != 0 {
 		buffer = codec.AppendBytes(buffer, c.Metadata)
@@ -332,8 +333,9 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 		c.Kind, c.Reason = reader.Bytes(), uint32(reader.Uint())
 	}
 	if mask&hasOrder != 0 {
+		book := BookID(reader.Uint())
 		c.Order = Order{
-			Commodity: uint32(reader.Uint()), Side: meridianv1.Side(reader.Uint()), Price: int64(reader.Uint()),
+			Commodity: book.Commodity(), Market: book.Market(), Side: meridianv1.Side(reader.Uint()), Price: int64(reader.Uint()),
 			Quantity: int64(reader.Uint()), Item: reader.Uint(), OrderID: reader.Uint(),
 			ExpireTime: int64(reader.Uint()), AdditionalFunds: int64(reader.Uint()),
 		}
@@ -352,7 +354,8 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 		c.Number, c.Barrier = reader.Uint(), Barrier(reader.Byte())
 	}
 	if mask&hasBookQuery != 0 {
-		c.BookQuery = BookQuery{Account: reader.Uint(), Depth: uint32(reader.Uint()), CandleCount: uint32(reader.Uint())}
+		account, depth, counts := reader.Uint(), reader.Uint(), reader.Uint()
+		c.BookQuery = BookQuery{Account: account, Depth: uint32(depth), CandleCount: uint32(counts), MarketLimit: uint32(counts >> 32)}
 	}
 	if mask&hasMetadata != 0 {
 		c.Metadata = reader.Bytes()

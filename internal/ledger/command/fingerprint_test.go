@@ -55,6 +55,11 @@ var storedFingerprints = []struct {
 	{0x8534b18d04ff3a2c, `set_book_fees {commodity: 2 fees {sale_rate_ppm: 3 broker_rate_ppm: 4} note: "n"}`},
 	{0x5b5ee80fa6239ba8, `set_book_fees {commodity: 2 fees {sale_rate_ppm: 3 broker_rate_ppm: 4 recipient: 5}}`},
 	{0x09ba36d26dec5549, `transaction {kind: "a" preconditions {item {account: 1 item_id: 2 is_empty: true}}}`},
+	{0xf9e8202f00932211, `place_order {market: 7 commodity: 2 side: SIDE_BUY price: 3 quantity: 4 immediate_or_cancel: true}`},
+	{0x9e753bebf2e67b6f, `cancel_orders {market: 7 commodity: 2 all: true}`},
+	{0x7c59aba7b9121bf1, `amend_order {market: 7 commodity: 2 order_id: 3 price: 4 quantity: 5}`},
+	{0xc9dbfe055f69dd8c, `halt_book {market: 7 commodity: 2 halted: true}`},
+	{0x12c6a839003639df, `set_book_fees {market: 7 commodity: 2}`},
 }
 
 func TestFingerprintsEqualThoseOfEarlierReleases(t *testing.T) {

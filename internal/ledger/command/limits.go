@@ -21,6 +21,7 @@ const (
 	MaxOrderPageSize        = 20_000
 	MaxBookDepth            = 100
 	MaxCandleCount          = 240
+	MaxMarketPageSize       = 4096
 	MaxHistoryPageSize      = 1000
 	MaxRequestBytes         = 2 << 20
 	// MaxSessionTimeoutMilliseconds bounds the time for which the leases of a dead instance, or of a revoked credential, last.
@@ -31,6 +32,8 @@ const (
 const (
 	// MarketCurrency is the currency of all prices.
 	MarketCurrency = 1
+	// MaxMarket is the highest market. An account's order index has 63 bits for a BookID, less the ranges of its other entries.
+	MaxMarket = 2_000_000_000
 	// FeeDivisor divides a fill's value to give the seller's default fee, rounded down.
 	FeeDivisor = 100
 	// MaxFeeRatePPM bounds each rate of a meridianv1.BookFees, so that the fees of one action fit an int64.

@@ -33,11 +33,11 @@ const (
 	// OperationSetClaim uses Key and Target (the holder, which is not a leg).
 	OperationSetClaim OperationType = 12
 
-	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
+	// OperationSettle delivers from the book of commodity Asset in market Target: Amount of money and Key units of goods. The account
 	// accepts as much of the money as fits its wallet. With Container, Amount is 0 and the leg is not a deposit.
 	// Attributes holds encoded OrderReport values, which go into the history of the account.
 	OperationSettle OperationType = 13
-	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
+	// OperationCloseOrder removes the order Key of that book from the account's order index.
 	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.
 	OperationCloseOrder OperationType = 14
 
@@ -50,7 +50,7 @@ const (
 	OperationReadItem OperationType = 17
 	// OperationReadStatus reads the lease, the frozen flag and the draw locations.
 	OperationReadStatus OperationType = 18
-	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
+	// OperationReadOrders reads up to Amount entries of the order index, after market Container, commodity Asset and order Key.
 	// With a Target of 1 it also reads those of the books that pay fees to the account.
 	OperationReadOrders OperationType = 19
 	// OperationReadClaim reads the claim Key.

@@ -29,13 +29,16 @@ const (
 	claimKey = 1<<63 + 1<<32
 	// displacedKey has an item ID in Low; see account.receiveItem.
 	displacedKey = 1<<63 + 2<<32
-	// firstOrderKey plus a commodity has an order ID in Low.
+	// firstOrderKey plus the command.BookID of a global book has an order ID in Low.
 	firstOrderKey = 1<<63 + 3<<32
 	lastOrderKey  = firstOrderKey + 1<<32 - 1
 	// contentsKey has an item ID in Low and its contents version in Version.
 	contentsKey = lastOrderKey + 1
 	// drawLocationsKey has command.DrawLocations in Attributes.
 	drawLocationsKey = contentsKey + 1
+	// firstRegionalOrderKey plus the command.BookID of a regional book has an order ID in Low.
+	firstRegionalOrderKey = 1<<63 + 1<<40
+	lastRegionalOrderKey  = firstRegionalOrderKey + (command.MaxMarket+1)<<32 - 1
 )
 
 // account refers to a resident account of an Economy.
@@ -261,8 +264,4 @@ func (a account) setClaimHolder(key, holder uint64) {
 	} else {
 		a.setEntry(paged.Record{Key: paged.Key{High: claimKey, Low: key}, Amount: 1, Version: holder})
 	}
-}
-
-func makeOrderKey(commodity uint32, orderID uint64) paged.Key {
-	return paged.Key{High: firstOrderKey + uint64(commodity), Low: orderID}
 }

@@ -1,6 +1,10 @@
 package economy
 
-import "math"
+import (
+	"math"
+
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
 
 // feeBookOrderID marks, in the order index, a book that pays or has paid its fees to the account. A fee becomes payable
 // on the book's shard alone, so only this entry leads ListOrders to it. It is never removed, because a payable can outlast
@@ -19,20 +23,20 @@ func (v *evaluator) holdFeeRecipient() {
 func (m *committer) commitFeeRecipient() {
 	for index := range m.plan.legs {
 		if local := &m.plan.legs[index]; local.accountID == m.command.Number {
-			local.account.addFeeBook(m.command.Order.Commodity)
+			local.account.addFeeBook(m.command.Order.BookID())
 		}
 	}
 }
 
-func (a account) addFeeBook(commodity uint32) {
-	key := makeOrderKey(commodity, feeBookOrderID)
+func (a account) addFeeBook(book command.BookID) {
+	key := makeOrderKey(book, feeBookOrderID)
 	if _, found := a.findEntry(key); !found {
 		a.addKey(key)
 	}
 }
 
-// AddFeeBook indexes the book of commodity in a local account, outside a transaction. It needs no hold as long as no
+// AddFeeBook indexes book in a local account, outside a transaction. It needs no hold as long as no
 // read includes fee books.
-func (e *Economy) AddFeeBook(accountID uint64, commodity uint32) {
-	e.getAccount(accountID).addFeeBook(commodity)
+func (e *Economy) AddFeeBook(accountID uint64, book command.BookID) {
+	e.getAccount(accountID).addFeeBook(book)
 }

@@ -73,10 +73,10 @@ func (v *evaluator) holdItemShared(legIndex int32, itemID uint64) (int32, *merid
 	return index, err
 }
 
-// holdDeliveryContainer returns containerID if it can take a stack from a settlement, and otherwise 0 for the top level.
+// holdDeliveryContainer returns the container of the operation settle if it can take a stack, and otherwise 0 for the top level.
 // The holds keep either result valid until the decision: the leg, which is not a deposit, holds the lease.
-func (v *evaluator) holdDeliveryContainer(legIndex int32, containerID uint64) (uint64, *meridianv1.Error) {
-	depth := 1
+func (v *evaluator) holdDeliveryContainer(legIndex int32, settle *command.Operation) (uint64, *meridianv1.Error) {
+	containerID, depth := settle.Container, 1
 	for itemID := containerID; itemID != 0; depth++ {
 		index, err := v.holdItemShared(legIndex, itemID)
 		if err == errWait {
@@ -88,7 +88,9 @@ func (v *evaluator) holdDeliveryContainer(legIndex int32, containerID uint64) (u
 		}
 		itemID = v.plan.items[index].Container
 	}
-	if depth > command.MaxContainerDepth || v.plan.items[v.findRow(legIndex, containerID)].isCheckedOut {
+	// The goods of a regional market must stay at its station, so they enter a hangar that an instance holds too.
+	isClosed := v.plan.items[v.findRow(legIndex, containerID)].isCheckedOut && settle.BookID().Market() == 0
+	if depth > command.MaxContainerDepth || isClosed {
 		return 0, nil
 	}
 	return containerID, v.changeContents(legIndex, containerID)
@@ -116,32 +118,32 @@ func (e *Economy) assignItemID(accountID uint64) uint64 {
 }
 
 func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) (deliveredItemID uint64) {
-	commodity, owner := m.command.Order.Commodity, actor.account
+	book, owner := m.command.Order.BookID(), actor.account
 	if outcome.QuantityTaken > 0 {
 		m.takeStackForSale(actor, outcome)
 	}
 	owner.addBalance(command.MarketCurrency, outcome.MoneyChange)
-	m.addMarketMoneyEffect(actor, commodity, outcome.MoneyChange)
+	m.addMarketMoneyEffect(actor, book, outcome.MoneyChange)
 	if outcome.QuantityDelivered > 0 {
-		deliveredItemID = m.deliverStack(actor, commodity, outcome.QuantityDelivered, 0)
+		deliveredItemID = m.deliverStack(actor, book, outcome.QuantityDelivered, 0)
 	}
 	if m.command.Type == command.TypePlaceOrder && outcome.RestingQuantity > 0 {
-		owner.addKey(makeOrderKey(commodity, outcome.OrderID))
+		owner.addKey(makeOrderKey(book, outcome.OrderID))
 	}
 	for _, orderID := range outcome.ClosedOrderIDs {
-		owner.deleteEntry(makeOrderKey(commodity, orderID))
+		owner.deleteEntry(makeOrderKey(book, orderID))
 	}
 	if outcome.HasPayable {
-		owner.addPayableMarkers(commodity, 1)
+		owner.addPayableMarkers(book, 1)
 	}
 	return deliveredItemID
 }
 
-// addPayableMarkers changes the count that keeps (commodity, order ID 0) in the order index, so that a
+// addPayableMarkers changes the count that keeps (book, order ID 0) in the order index, so that a
 // payable with no order can be found. The book mirrors the count and a settlement subtracts what it
 // has seen, so a settlement in flight never removes the marker of a later payable.
-func (a account) addPayableMarkers(commodity uint32, markerCount int64) {
-	key := makeOrderKey(commodity, 0)
+func (a account) addPayableMarkers(book command.BookID, markerCount int64) {
+	key := makeOrderKey(book, 0)
 	if markerCount += a.getEntry(key).Amount; markerCount > 0 {
 		a.setEntry(paged.Record{Key: key, Amount: markerCount, Version: 1})
 	} else {
@@ -165,20 +167,23 @@ func (m *committer) takeStackForSale(actor *leg, outcome *command.BookOutcome) {
 		panicInvariant("account %d: the book took %d units, %d more than item %d has", actor.accountID, taken.Quantity, -row.Quantity, row.ID)
 	}
 	added := m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, actor, &taken)
-	added.Commodity, added.OrderId = row.Type, outcome.OrderID
+	added.Market, added.Commodity, added.OrderId = m.command.Order.Market, row.Type, outcome.OrderID
 }
 
-func (m *committer) addMarketMoneyEffect(local *leg, commodity uint32, change int64) {
-	if change > 0 {
-		m.addMoneyEffect(meridianv1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET, local, command.MarketCurrency, change).Commodity = commodity
-	} else if change < 0 {
-		m.addMoneyEffect(meridianv1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET, local, command.MarketCurrency, -change).Commodity = commodity
+func (m *committer) addMarketMoneyEffect(local *leg, book command.BookID, change int64) {
+	effectType := meridianv1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
+	if change < 0 {
+		effectType, change = meridianv1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET, -change
+	}
+	if change != 0 {
+		added := m.addMoneyEffect(effectType, local, command.MarketCurrency, change)
+		added.Market, added.Commodity = book.Split()
 	}
 }
 
 // deliverStack creates a stack of goods from a book in containerID, which may be 0, and returns its ID.
-func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64, containerID uint64) uint64 {
-	stack := Item{Container: containerID, Version: 1, Quantity: quantity, Type: commodity}
+func (m *committer) deliverStack(local *leg, book command.BookID, quantity int64, containerID uint64) uint64 {
+	stack := Item{Container: containerID, Version: 1, Quantity: quantity, Type: book.Commodity()}
 	if assigned := m.plan.vote.createdIDs; len(assigned) > 0 {
 		stack.ID = assigned[0].value
 	} else {
@@ -186,7 +191,8 @@ func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64, c
 	}
 	local.account.receiveItem(&stack, containerID, local.isLeased)
 	m.economy.supply.addItemID(stack.ID)
-	m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack).Commodity = commodity
+	added := m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack)
+	added.Market, added.Commodity = book.Split()
 	return stack.ID
 }
 
@@ -207,7 +213,7 @@ func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 		added := v.addStep(meridianv1.EffectType_EFFECT_TYPE_UNSPECIFIED, legIndex, int32(index))
 		if operation.Type == command.OperationCloseOrder {
 			owner := local.account
-			if owner.holds.hasAny(holdsOrders) && owner.getEntry(makeOrderKey(operation.Asset, operation.Key)).Amount < max(operation.Amount, 1) {
+			if owner.holds.hasAny(holdsOrders) && owner.getEntry(makeOrderKey(operation.BookID(), operation.Key)).Amount < max(operation.Amount, 1) {
 				return errWait
 			}
 			local.holds |= holdsOrders
@@ -221,7 +227,7 @@ func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 			return err
 		}
 		if operation.Container != 0 {
-			if added.item.Container, err = v.holdDeliveryContainer(legIndex, operation.Container); err != nil {
+			if added.item.Container, err = v.holdDeliveryContainer(legIndex, operation); err != nil {
 				return err
 			}
 		}
@@ -257,21 +263,21 @@ func (m *committer) commitSettlement() {
 		case operation.Type == command.OperationSettle:
 			m.deliverPayable(local, operation, planned.item.Quantity, planned.item.Container)
 		case operation.Key == 0:
-			local.account.addPayableMarkers(operation.Asset, -operation.Amount)
+			local.account.addPayableMarkers(operation.BookID(), -operation.Amount)
 		default:
-			local.account.deleteEntry(makeOrderKey(operation.Asset, operation.Key))
+			local.account.deleteEntry(makeOrderKey(operation.BookID(), operation.Key))
 		}
 	}
 }
 
 func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64, containerID uint64) {
 	m.addReportEffects(operation)
-	m.addMarketMoneyEffect(local, operation.Asset, acceptedMoney)
+	m.addMarketMoneyEffect(local, operation.BookID(), acceptedMoney)
 	if operation.Key > 0 {
-		m.deliverStack(local, operation.Asset, int64(operation.Key), containerID)
+		m.deliverStack(local, operation.BookID(), int64(operation.Key), containerID)
 	}
 	if acceptedMoney < operation.Amount {
-		local.account.addPayableMarkers(operation.Asset, 1)
+		local.account.addPayableMarkers(operation.BookID(), 1)
 	}
 }
 
@@ -283,7 +289,8 @@ func (m *committer) addReportEffects(settle *command.Operation) {
 		if report.IsExpiry {
 			added.Type = meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED
 		}
-		added.Commodity, added.OrderId, added.Side, added.Price, added.Attributes = settle.Asset, report.OrderID, report.Side, report.Price, metadata
+		added.Market, added.Commodity = settle.BookID().Split()
+		added.OrderId, added.Side, added.Price, added.Attributes = report.OrderID, report.Side, report.Price, metadata
 		added.Quantity, added.Amount, added.RemainingQuantity = report.Quantity, report.Fee, report.RemainingQuantity
 	}
 }

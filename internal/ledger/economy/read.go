@@ -156,7 +156,8 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}
 	case command.OperationReadOrders:
-		a.addOrdersToView(makeOrderKey(operation.Asset, operation.Key), cmp.Or(int(operation.Amount), command.MaxOrderPageSize), operation.Target != 0, view)
+		afterBook := command.MakeBookID(uint32(operation.Container), operation.Asset)
+		a.addOrdersToView(afterBook, operation.Key, cmp.Or(int(operation.Amount), command.MaxOrderPageSize), operation.Target != 0, view)
 	case command.OperationReadClaim:
 		if holder := a.getClaimHolder(operation.Key); holder != 0 {
 			claim := appendReused(&view.Claims)
@@ -167,15 +168,14 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 	}
 }
 
-func (a account) addOrdersToView(after paged.Key, orderLimit int, includesFeeBooks bool, view *meridianv1.AccountView) {
-	a.getIndex().Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
-		key := cursor.Key()
-		if key.Low == feeBookOrderID && !includesFeeBooks {
+func (a account) addOrdersToView(afterBook command.BookID, afterOrderID uint64, orderLimit int, includesFeeBooks bool, view *meridianv1.AccountView) {
+	a.visitOrderIndex(afterBook, afterOrderID, func(book command.BookID, orderID uint64) bool {
+		if orderID == feeBookOrderID && !includesFeeBooks {
 			return true
 		}
-		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && key != after {
+		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && (book != afterBook || orderID != afterOrderID) {
 			order := appendReused(&view.Orders)
-			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low
+			order.Market, order.Commodity, order.OrderId = book.Market(), book.Commodity(), orderID
 		}
 		return !view.HasMoreOrders
 	})

@@ -2,6 +2,7 @@ package market
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/uint128"
 )
 
@@ -25,14 +26,14 @@ const (
 
 // bookHeader is the stored part of a book that is always resident.
 type bookHeader struct {
-	commodity uint32
-	isHalted  bool
-	// isChecked is true once the book has no order that a freeze under command.EntryVersion2 left open.
-	isChecked bool
+	id command.BookID
 	// lastSequence is the last sequence number that this book used.
 	lastSequence   uint64
 	openOrderCount int
-	payableCount   int
+	payableCount   int32
+	isHalted       bool
+	// isChecked is true once the book has no order that a freeze under command.EntryVersion2 left open.
+	isChecked bool
 	// nextExpireTime is the earliest expire time of an open order, or 0.
 	nextExpireTime int64
 	// candleCount counts the book's candles since its creation.
@@ -42,7 +43,7 @@ type bookHeader struct {
 	fees *meridianv1.BookFees
 }
 
-// book is the order book of one commodity.
+// book is the order book of one commodity in one market.
 type book struct {
 	bookHeader
 	// bookContents is nil while the book is evicted.

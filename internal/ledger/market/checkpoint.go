@@ -31,8 +31,8 @@ type checkpointState struct {
 	hasLayoutRow bool
 }
 
-func (s *checkpointState) writeHeader(header *bookHeader) {
-	s.key, s.value = appendHeaderKey(s.key[:0], header.commodity), header.appendHeader(s.value[:0])
+func (s *checkpointState) writeHeader(b *book) {
+	s.key, s.value = appendHeaderKey(s.key[:0], b.id), b.appendHeader(s.value[:0])
 	s.writer.Set(s.key, s.value)
 }
 
@@ -93,7 +93,7 @@ func (b *book) captureChanges() {
 	b.reports.rows.capture()
 	state := &b.market.checkpoint
 	b.verifyHeader()
-	state.writeHeader(&b.bookHeader)
+	state.writeHeader(b)
 	for number := max(b.firstChangedCandle, b.getFirstCandleNumber(command.MaxCandleCount)); number < b.candleCount; number++ {
 		b.setRow(candleRow, number%command.MaxCandleCount, b.getCandle(number).append(state.value[:0]))
 	}
@@ -118,13 +118,13 @@ func (b *book) encodeRow(buffer []byte, kind rowKind, index uint32) (sequence ui
 // setRow writes a row. value becomes the scratch buffer of the next one.
 func (b *book) setRow(kind rowKind, number uint64, value []byte) {
 	state := &b.market.checkpoint
-	state.key, state.value = appendRowKey(state.key[:0], b.commodity, kind, number), value
+	state.key, state.value = appendRowKey(state.key[:0], b.id, kind, number), value
 	state.writer.Set(state.key, value)
 }
 
 func (b *book) deleteRow(kind rowKind, number uint64) {
 	state := &b.market.checkpoint
-	state.key = appendRowKey(state.key[:0], b.commodity, kind, number)
+	state.key = appendRowKey(state.key[:0], b.id, kind, number)
 	state.writer.Delete(state.key)
 }
 

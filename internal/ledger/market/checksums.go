@@ -58,7 +58,7 @@ func (b *book) hashHeader() uint64 {
 		hash += digest.HashPair(uint64(last.startTime), uint64(last.volume)) + digest.HashPair(uint64(last.open), uint64(last.high)) +
 			digest.HashPair(uint64(last.low), uint64(last.close))
 	}
-	return digest.HashPair(hash, (digest.ConvertFlag(b.isHalted)<<1|digest.ConvertFlag(b.isChecked))<<32|uint64(b.commodity))
+	return digest.HashPair(hash+uint64(b.id.Market()), (digest.ConvertFlag(b.isHalted)<<1|digest.ConvertFlag(b.isChecked))<<32|uint64(b.id.Commodity()))
 }
 
 // hashRow hashes what encodeRow writes for the record at index, and is faster.
@@ -105,7 +105,7 @@ func (b *book) hashPayable(index uint32) uint64 {
 
 func (b *book) verifyHeader() {
 	if uint16(b.hashHeader()) != b.headerChecksum {
-		panic(rows.MemoryDamage{Key: appendHeaderKey(nil, b.commodity)})
+		panic(rows.MemoryDamage{Key: appendHeaderKey(nil, b.id)})
 	}
 }
 
@@ -114,7 +114,7 @@ func (t *rowTracker) writeRow(index uint32) {
 	b := t.book
 	sequence, value := b.encodeRow(b.market.checkpoint.value[:0], t.kind, index)
 	if uint16(t.hashRow(index)) != t.checksums.getElements()[index] {
-		panic(rows.MemoryDamage{Key: appendRowKey(nil, b.commodity, t.kind, sequence)})
+		panic(rows.MemoryDamage{Key: appendRowKey(nil, b.id, t.kind, sequence)})
 	}
 	b.setRow(t.kind, sequence, value)
 }

@@ -106,9 +106,8 @@ func (b *book) appendDeliveries(t *trader, c *command.Command) (isComplete bool)
 	c.Legs[slices.IndexFunc(c.Legs, func(leg command.Leg) bool { return leg.Account == t.account })].Deposit = false
 	isComplete = true
 	for _, owed := range b.getDeliveries(t) {
-		c.Operations = append(c.Operations, command.Operation{
-			Type: command.OperationSettle, Account: t.account, Asset: b.commodity, Container: owed.container, Key: uint64(owed.goods.Saturate()),
-		})
+		c.Operations = append(c.Operations, command.NewBookOperation(command.OperationSettle, b.id, t.account, 0, uint64(owed.goods.Saturate())))
+		c.Operations[len(c.Operations)-1].Container = owed.container
 		if len(c.Operations) == command.MaxOperationCount {
 			return false
 		}

@@ -33,12 +33,12 @@ func (m *Market) Execute(
 	c *command.Command, transactionID uint64, timestamp, creditLimit int64, outcome *command.BookOutcome, effects *effect.List,
 ) *meridianv1.Error {
 	*outcome = command.BookOutcome{ClosedOrderIDs: outcome.ClosedOrderIDs[:0]}
-	b := m.findBook(c.Order.Commodity)
+	b := m.findBook(c.Order.BookID())
 	if rejection := validateCommand(b, c, timestamp); rejection != nil {
 		return rejection
 	}
 	if b == nil {
-		b = m.createBook(c.Order.Commodity)
+		b = m.createBook(c.Order.BookID())
 	}
 	m.beginChange(b)
 	if b.openOrderCount == 0 && m.entryVersion >= command.EntryVersion3 {
@@ -68,7 +68,7 @@ func (m *Market) Execute(
 // validateCommand returns the rejection of c, if any. b is nil for a book that does not exist.
 func validateCommand(b *book, c *command.Command, timestamp int64) *meridianv1.Error {
 	if b != nil && b.isHalted && c.MayMatch() {
-		return &meridianv1.Error{Code: meridianv1.Code_CODE_BOOK_HALTED, Message: fmt.Sprintf("the book of commodity %d is halted", b.commodity)}
+		return &meridianv1.Error{Code: meridianv1.Code_CODE_BOOK_HALTED, Message: fmt.Sprintf("the book of %v is halted", b.id)}
 	}
 	for _, orderID := range c.IDs {
 		if rejection := validateOwnership(b, c, orderID); rejection != nil {
@@ -111,7 +111,7 @@ func validateOwnership(b *book, c *command.Command, orderID uint64) *meridianv1.
 	}
 	return &meridianv1.Error{
 		Code: meridianv1.Code_CODE_ORDER_NOT_FOUND, Account: c.Actor, OrderId: orderID,
-		Message: fmt.Sprintf("account %d has no open order %d in the book of commodity %d", c.Actor, orderID, c.Order.Commodity),
+		Message: fmt.Sprintf("account %d has no open order %d in the book of %v", c.Actor, orderID, c.Order.BookID()),
 	}
 }
 
@@ -271,7 +271,7 @@ func (e *execution) deliverProceeds(creditLimit int64) {
 
 func (b *book) addEffect(effects *effect.List, effectType meridianv1.EffectType, account uint64) *meridianv1.Effect {
 	added := effects.Add(effectType, account)
-	added.Commodity = b.commodity
+	added.Market, added.Commodity = b.id.Split()
 	return added
 }
 

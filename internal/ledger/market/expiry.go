@@ -28,14 +28,14 @@ func (m *Market) NextExpireTime() int64 {
 func (m *Market) ExpireOrders(now int64, effects *effect.List) (expired bool) {
 	orderCount := 0
 	for bookCount := 0; bookCount < maxExpiredBookCount && orderCount < maxExpiredOrderCount && hasExpired(m.NextExpireTime(), now); bookCount++ {
-		orderCount += m.ExpireBookOrders(m.expiringBooks[0].commodity, now, maxExpiredOrderCount-orderCount, effects)
+		orderCount += m.ExpireBookOrders(m.expiringBooks[0].id, now, maxExpiredOrderCount-orderCount, effects)
 	}
 	return orderCount > 0
 }
 
-// ExpireBookOrders is ExpireOrders for at most limit orders of the existing book of commodity. It returns their count.
-func (m *Market) ExpireBookOrders(commodity uint32, now int64, limit int, effects *effect.List) (orderCount int) {
-	b := m.findBook(commodity)
+// ExpireBookOrders is ExpireOrders for at most limit orders of the existing book with id. It returns their count.
+func (m *Market) ExpireBookOrders(id command.BookID, now int64, limit int, effects *effect.List) (orderCount int) {
+	b := m.findBook(id)
 	m.beginChange(b)
 	for ; orderCount < min(limit, maxExpiredOrderCount) && hasExpired(b.expiries.getFirstTime(), now); orderCount++ {
 		b.expireOrder(b.expiries.entries.at(0).order, effects)
@@ -44,13 +44,24 @@ func (m *Market) ExpireBookOrders(commodity uint32, now int64, limit int, effect
 	return orderCount
 }
 
-// HasExpiredOrders reports whether the book of commodity has an open order whose expire time is at most now.
-func (m *Market) HasExpiredOrders(commodity uint32, now int64) bool {
+// FindExpiredBook returns a book that c uses and that has an open order whose expire time is at most now, or 0.
+// A read of best prices uses the books of all the markets from its own on.
+func (m *Market) FindExpiredBook(c *command.Command, now int64) command.BookID {
 	if !hasExpired(m.NextExpireTime(), now) {
-		return false
+		return 0
 	}
-	b := m.books.Get(hashtable.ID(commodity))
-	return b != nil && hasExpired(b.nextExpireTime, now)
+	id := c.Order.BookID()
+	if b := m.books.Get(hashtable.ID(id)); b != nil && hasExpired(b.nextExpireTime, now) {
+		return id
+	}
+	if c.BookQuery.MarketLimit > 0 {
+		for _, entry := range m.listRegionalBooks(id) {
+			if hasExpired(entry.book.nextExpireTime, now) {
+				return entry.id
+			}
+		}
+	}
+	return 0
 }
 
 func hasExpired(expireTime, now int64) bool { return expireTime != 0 && expireTime <= now }
@@ -76,13 +87,13 @@ func (m *Market) scheduleExpiry(b *book) {
 	}
 }
 
-// bookHeap is a heap.Interface of books, by next expire time and then by commodity.
+// bookHeap is a heap.Interface of books, by next expire time and then by ID.
 type bookHeap []*book
 
 func (h bookHeap) Len() int { return len(h) }
 
 func (h bookHeap) Less(i, j int) bool {
-	return h[i].nextExpireTime < h[j].nextExpireTime || h[i].nextExpireTime == h[j].nextExpireTime && h[i].commodity < h[j].commodity
+	return h[i].nextExpireTime < h[j].nextExpireTime || h[i].nextExpireTime == h[j].nextExpireTime && h[i].id < h[j].id
 }
 
 func (h bookHeap) Swap(i, j int) {

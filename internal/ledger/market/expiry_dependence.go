@@ -10,10 +10,10 @@ func (m *Market) DependsOnExpiry(c *command.Command, earliestTime, latestTime in
 	if c.Type == command.TypePlaceOrder && hasExpired(placed.ExpireTime, latestTime) {
 		return !hasExpired(placed.ExpireTime, earliestTime)
 	}
-	if !m.HasExpiredOrders(placed.Commodity, latestTime) {
+	if m.FindExpiredBook(c, latestTime) == 0 {
 		return false
 	}
-	switch b := m.findBook(placed.Commodity); c.Type {
+	switch b := m.findBook(placed.BookID()); c.Type {
 	case command.TypePlaceOrder:
 		return b.meetsExpiredOrder(orderTerms{side: placed.Side, price: placed.Price, quantity: placed.Quantity}, latestTime)
 	case command.TypeAmendOrder:

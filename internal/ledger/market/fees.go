@@ -47,7 +47,7 @@ func (b *book) validateBrokerFee(c *command.Command, addedValue int64) *meridian
 	}
 	return &meridianv1.Error{
 		Code: meridianv1.Code_CODE_INSUFFICIENT_FUNDS, Account: c.Actor, OrderId: c.Order.OrderID, Currency: command.MarketCurrency,
-		Message: fmt.Sprintf("the broker fee in the book of commodity %d is %d, but max_broker_fee is %d", b.commodity, fee, c.OrderOptions.MaxBrokerFee),
+		Message: fmt.Sprintf("the broker fee in the book of %v is %d, but max_broker_fee is %d", b.id, fee, c.OrderOptions.MaxBrokerFee),
 	}
 }
 
@@ -73,17 +73,17 @@ func (e *execution) setFees(c *command.Command) {
 	if b.fees = nil; c.Flag {
 		b.fees = &meridianv1.BookFees{}
 		if err := b.fees.UnmarshalVT(c.Payload); err != nil {
-			panic(fmt.Sprintf("market: the fees of book %d are malformed: %v", b.commodity, err))
+			panic(fmt.Sprintf("market: the fees of the book of %v are malformed: %v", b.id, err))
 		}
 	}
 	added := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_BOOK_FEES_SET, 0)
 	added.Flag, added.Amount, added.Quantity, added.Key = c.Flag, int64(b.fees.GetSaleRatePpm()), int64(b.fees.GetBrokerRatePpm()), b.fees.GetRecipient()
 }
 
-// FeeRecipient is an account to which the book of Commodity pays fees.
+// FeeRecipient is an account to which Book pays fees.
 type FeeRecipient struct {
-	Account   uint64
-	Commodity uint32
+	Account uint64
+	Book    command.BookID
 }
 
 // ListFeeRecipients returns, sorted and possibly repeated, the recipients in accountSlots: those of the present schedules,
@@ -94,7 +94,7 @@ func (m *Market) ListFeeRecipients(accountSlots command.SlotRange, settlements [
 	for _, settlement := range settlements {
 		for index := range settlement.Operations {
 			operation := &settlement.Operations[index]
-			switch payee := (FeeRecipient{operation.Account, operation.Asset}); {
+			switch payee := (FeeRecipient{operation.Account, operation.BookID()}); {
 			case !accountSlots.Contains(command.AccountSlot(payee.Account)):
 			case operation.Type == command.OperationCloseOrder:
 				closesOrder[payee] = true
@@ -105,7 +105,7 @@ func (m *Market) ListFeeRecipients(accountSlots command.SlotRange, settlements [
 	}
 	addRecipient := func(account uint64, b *book) {
 		if account != 0 && accountSlots.Contains(command.AccountSlot(account)) {
-			recipients = append(recipients, FeeRecipient{account, b.commodity})
+			recipients = append(recipients, FeeRecipient{account, b.id})
 		}
 	}
 	for _, b := range m.books.All() {
@@ -118,14 +118,14 @@ func (m *Market) ListFeeRecipients(accountSlots command.SlotRange, settlements [
 				continue
 			}
 			// Only a fee is payable without an order or a marker.
-			payee, isUnindexed := FeeRecipient{t.account, entry.book.commodity}, t.markerCount == 0 && t.closedOrders.first == noIndex
+			payee, isUnindexed := FeeRecipient{t.account, entry.book.id}, t.markerCount == 0 && t.closedOrders.first == noIndex
 			if isUnindexed || closesOrder[payee] && !t.money.IsAtMost(settledMoney[payee]) {
 				addRecipient(t.account, entry.book)
 			}
 		}
 	}
 	slices.SortFunc(recipients, func(left, right FeeRecipient) int {
-		return cmp.Or(cmp.Compare(left.Account, right.Account), cmp.Compare(left.Commodity, right.Commodity))
+		return cmp.Or(cmp.Compare(left.Account, right.Account), cmp.Compare(left.Book, right.Book))
 	})
 	return recipients
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/uint128"
 )
 
-// The keys of a book, with big-endian integers, are
+// The keys of a global book, with big-endian integers, are
 //
 //	rows.ShardSlot, headerTable, commodity
 //	slot, contentsTable, commodity, rowKind, number
 //
 // where number is the sequence number of an order, payable or report, or the ring index of a candle. The header
-// starts with the format version of all the book's rows. The store provides the checksums.
+// starts with the format version of all the book's rows. The store provides the checksums. A regional book has
+// its market after the commodity, regionalContentsTable for contentsTable, and its bestPrices after the format version.
 //
 // The headers are adjacent, so that Open reads few blocks. Both halves of a split keep all of them, and ignore
 // those of the other's slots.
@@ -25,13 +26,14 @@ const (
 	formatVersion = 1
 	layoutVersion = 2
 
-	headerTable   = rows.FirstMarketTable
-	contentsTable = rows.FirstMarketTable + 1
+	headerTable           = rows.FirstMarketTable
+	contentsTable         = rows.FirstMarketTable + 1
+	regionalContentsTable = rows.FirstMarketTable + 2
 
 	commodityOffset = 3
-	kindOffset      = 7
-	numberOffset    = 8
-	rowKeyLength    = 16
+	marketOffset    = 7
+	// rowSuffixBytes is the length of rowKind and number.
+	rowSuffixBytes = 9
 )
 
 type rowKind byte
@@ -46,16 +48,23 @@ const (
 // layoutKey precedes the headers, and holds layoutVersion. Every checkpoint has it.
 var layoutKey = rows.AppendPrefix(nil, rows.ShardSlot, headerTable)
 
-func appendBookKey(key []byte, table rows.Table, commodity uint32) []byte {
-	return binary.BigEndian.AppendUint32(rows.AppendPrefix(key, command.BookSlot(commodity), table), commodity)
+func appendBookID(key []byte, id command.BookID) []byte {
+	if key = binary.BigEndian.AppendUint32(key, id.Commodity()); id.Market() == 0 {
+		return key
+	}
+	return binary.BigEndian.AppendUint32(key, id.Market())
 }
 
-func appendHeaderKey(key []byte, commodity uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(key, layoutKey...), commodity)
+func appendHeaderKey(key []byte, id command.BookID) []byte {
+	return appendBookID(append(key, layoutKey...), id)
 }
 
-func appendRowKey(key []byte, commodity uint32, kind rowKind, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(appendBookKey(key, contentsTable, commodity), byte(kind)), number)
+func appendRowKey(key []byte, id command.BookID, kind rowKind, number uint64) []byte {
+	table := contentsTable
+	if id.Market() != 0 {
+		table = regionalContentsTable
+	}
+	return binary.BigEndian.AppendUint64(append(appendBookID(rows.AppendPrefix(key, id.Slot(), table), id), byte(kind)), number)
 }
 
 func appendVarints(buffer []byte, values ...uint64) []byte {
@@ -65,8 +74,19 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func (h *bookHeader) appendHeader(buffer []byte) []byte {
-	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
+// storedHeader is the header row of a book. Only a regional book has prices.
+type storedHeader struct {
+	bookHeader
+	prices bestPrices
+}
+
+func (b *book) appendHeader(buffer []byte) []byte {
+	h := &b.bookHeader
+	if buffer = append(buffer, formatVersion); h.id.Market() != 0 {
+		prices := b.computeBestPrices()
+		buffer = prices.ask.append(prices.bid.append(buffer))
+	}
+	buffer = codec.AppendBool(buffer, h.isHalted)
 	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
 	// A header of the first release ends after burnedFees.
 	if buffer = h.burnedFees.Append(buffer); h.isChecked || h.fees != nil {
@@ -78,17 +98,21 @@ func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	return buffer
 }
 
-func decodeHeader(key, value []byte) (bookHeader, error) {
+func decodeHeader(key, value []byte) (header storedHeader, err error) {
 	reader := codec.NewReader(value)
 	if version := reader.Byte(); version != formatVersion {
-		return bookHeader{}, fmt.Errorf("market row %x has format version %d, expected %d", key, version, formatVersion)
+		return header, fmt.Errorf("market row %x has format version %d, expected %d", key, version, formatVersion)
 	}
-	if len(key) != kindOffset {
-		return bookHeader{}, newRowError(key)
+	var market uint32
+	if len(key) == marketOffset+4 {
+		market, header.prices = binary.BigEndian.Uint32(key[marketOffset:]), bestPrices{readBestLevel(&reader), readBestLevel(&reader)}
 	}
-	header := bookHeader{
-		commodity: binary.BigEndian.Uint32(key[commodityOffset:]), isHalted: reader.Bool(), lastSequence: reader.Uint(),
-		openOrderCount: int(reader.Uint()), payableCount: int(reader.Uint()), nextExpireTime: int64(reader.Uint()),
+	if market == 0 && len(key) != marketOffset {
+		return header, newRowError(key)
+	}
+	header.bookHeader = bookHeader{
+		id: command.MakeBookID(market, binary.BigEndian.Uint32(key[commodityOffset:])), isHalted: reader.Bool(), lastSequence: reader.Uint(),
+		openOrderCount: int(reader.Uint()), payableCount: int32(reader.Uint()), nextExpireTime: int64(reader.Uint()),
 		candleCount: reader.Uint(), burnedFees: uint128.ReadTotal(&reader),
 	}
 	header.isChecked = reader.Len() > 0 && reader.Bool()

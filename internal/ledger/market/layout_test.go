@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"testing"
 
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
@@ -20,7 +21,7 @@ func newFixtureWithStoredBooks(t *testing.T) *fixture {
 	f := newFixture(t)
 	for commodity := uint32(1); commodity <= storedBookCount; commodity++ {
 		f.placeSellOrder(commodity)
-		f.rows.Set(appendBookKey(nil, rows.FirstEconomyTable, commodity), nil)
+		f.rows.Set(appendBookID(rows.AppendPrefix(nil, command.BookSlot(commodity), rows.FirstEconomyTable), command.BookID(commodity)), nil)
 	}
 	f.restartMarket()
 	return f

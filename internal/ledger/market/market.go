@@ -57,12 +57,14 @@ type Market struct {
 	// books has the header of every book. Only those in residentBooks have contents.
 	books         hashtable.Table[hashtable.ID, *book]
 	residentBooks []*book
+	// regionalBooks has the books of each commodity outside the global market, in market order.
+	regionalBooks map[uint32][]regionalBook
 	trimCursor    int
 	expiringBooks bookHeap
 	// sequence is the last sequence number: the maximum of the books' lastSequence.
 	sequence uint64
 	// uncheckedBooks is the cache of ListUncheckedBooks.
-	uncheckedBooks          []uint32
+	uncheckedBooks          []command.BookID
 	hasListedUncheckedBooks bool
 
 	slotMap *command.SlotMap
@@ -81,6 +83,7 @@ type Market struct {
 // Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
 func Open(config Config) (*Market, error) {
 	m := &Market{entryVersion: command.EntryVersion7, config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m.regionalBooks = map[uint32][]regionalBook{}
 	m.SetSlotMap(command.NewSlotMap(1))
 	headers, hasLayoutRow, err := scanHeaders(config.Rows)
 	if err != nil {
@@ -88,7 +91,7 @@ func Open(config Config) (*Market, error) {
 	}
 	m.checkpoint.hasLayoutRow = hasLayoutRow
 	for _, header := range headers {
-		if !config.Slots.Contains(command.BookSlot(header.commodity)) {
+		if !config.Slots.Contains(header.id.Slot()) {
 			continue
 		}
 		b := m.addBook(header)
@@ -104,16 +107,19 @@ func Open(config Config) (*Market, error) {
 	return m, nil
 }
 
-func (m *Market) addBook(header bookHeader) *book {
-	b := &book{bookHeader: header, market: m, heapIndex: -1}
-	m.books.Set(hashtable.ID(header.commodity), b)
+func (m *Market) addBook(header storedHeader) *book {
+	b := &book{bookHeader: header.bookHeader, market: m, heapIndex: -1}
+	if b.id.Market() != 0 {
+		m.addRegionalBook(b, header.prices)
+	}
+	m.books.Set(hashtable.ID(header.id), b)
 	m.residentBytes += bookHeaderBytes
 	return b
 }
 
-// findBook returns the book of commodity with its contents, or nil if it was never changed.
-func (m *Market) findBook(commodity uint32) *book {
-	b := m.books.Get(hashtable.ID(commodity))
+// findBook returns the book with id and its contents, or nil if it was never changed.
+func (m *Market) findBook(id command.BookID) *book {
+	b := m.books.Get(hashtable.ID(id))
 	if b == nil {
 		return nil
 	}
@@ -126,8 +132,8 @@ func (m *Market) findBook(commodity uint32) *book {
 	return b
 }
 
-func (m *Market) createBook(commodity uint32) *book {
-	b := m.addBook(bookHeader{commodity: commodity})
+func (m *Market) createBook(id command.BookID) *book {
+	b := m.addBook(storedHeader{bookHeader: bookHeader{id: id}})
 	m.addContents(b)
 	return b
 }
@@ -171,6 +177,9 @@ func (m *Market) Trim() {
 			last := len(m.residentBooks) - 1
 			m.residentBooks[m.trimCursor] = m.residentBooks[last]
 			m.residentBooks = m.residentBooks[:last]
+			if b.id.Market() != 0 {
+				m.listRegionalBooks(b.id)[0].evictedPrices = b.computeBestPrices()
+			}
 			m.dropContents(b)
 		}
 	}
@@ -188,20 +197,21 @@ func (m *Market) dropContents(b *book) {
 // settlement of them may be in flight.
 func (m *Market) SetSlots(slots command.SlotRange) {
 	m.config.Slots, m.sequence = slots, 0
-	for commodity, b := range maps.Collect(m.books.All()) { // The result does not depend on the iteration order.
-		if slots.Contains(command.BookSlot(b.commodity)) {
+	for id, b := range maps.Collect(m.books.All()) { // The result does not depend on the iteration order.
+		if slots.Contains(b.id.Slot()) {
 			m.sequence = max(m.sequence, b.lastSequence)
 			continue
 		}
 		if b.changedGeneration >= m.checkpoint.durableGeneration {
-			panic(fmt.Sprintf("market: book %d leaves the shard with changes that are in no durable checkpoint", commodity))
+			panic(fmt.Sprintf("market: the book of %v leaves the shard with changes that are in no durable checkpoint", b.id))
 		}
 		if b.heapIndex >= 0 {
 			heap.Remove(&m.expiringBooks, int(b.heapIndex))
 		}
 		m.dropContents(b)
 		m.residentBytes -= bookHeaderBytes
-		m.books.Delete(commodity)
+		m.books.Delete(id)
+		delete(m.regionalBooks, b.id.Commodity())
 	}
 	m.residentBooks = slices.DeleteFunc(m.residentBooks, func(b *book) bool { return b.bookContents == nil })
 	m.rebuildQueues()

@@ -17,7 +17,7 @@ const maxRetryCount = 4096
 type payable struct {
 	// goods omits those of the deliveries.
 	money, goods uint128.Total
-	// markerCount mirrors the counter of the entry (commodity, order ID 0) in the account's order index,
+	// markerCount mirrors the counter of the entry (book, order ID 0) in the account's order index,
 	// which leads readers to a payable that no indexed order leads to. It is a counter so that a
 	// settlement in flight cannot remove a marker that was added after the settlement was built.
 	markerCount uint32
@@ -173,7 +173,7 @@ func (m *Market) GetPayableSequences() (oldest, last uint64) {
 func (m *Market) RetryPayables() {
 	for count := 0; count < maxRetryCount && !m.setAside.isEmpty(); count++ {
 		entry := m.setAside.getEntries()[0]
-		b := m.findBook(entry.book.commodity)
+		b := m.findBook(entry.book.id)
 		m.beginChange(b)
 		b.dequeuePayable(entry.trader)
 		b.enqueuePayable(entry.trader)

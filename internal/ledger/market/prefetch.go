@@ -15,10 +15,10 @@ const (
 
 // bookUse is a command's use of a book for one account.
 type bookUse struct {
-	commodity hashtable.ID
-	account   uint64
-	command   *command.Command
-	book      *book
+	id      hashtable.ID
+	account uint64
+	command *command.Command
+	book    *book
 	// The command probably uses these records: the order that it cancels or fills, and the level at which it rests.
 	trader, order, level uint32
 	// isRepeat is true if the previous use loads the same parts of the book, apart from those of the account.
@@ -32,17 +32,17 @@ func (m *Market) Prefetch(commands []*command.Command) {
 	for _, c := range commands {
 		switch {
 		case c.UsesBook() && c.Type == command.TypeRead:
-			m.addUse(c, c.Order.Commodity, c.BookQuery.Account)
+			m.addUse(c, c.Order.BookID(), c.BookQuery.Account)
 		case c.UsesBook():
-			m.addUse(c, c.Order.Commodity, c.Actor)
+			m.addUse(c, c.Order.BookID(), c.Actor)
 		case c.Type == command.TypeSettlement:
 			for index := range c.Operations {
-				m.addUse(c, c.Operations[index].Asset, c.Operations[index].Account)
+				m.addUse(c, c.Operations[index].BookID(), c.Operations[index].Account)
 			}
 		}
 	}
 	for index := range m.uses {
-		if b := m.books.Get(m.uses[index].commodity); b != nil {
+		if b := m.books.Get(m.uses[index].id); b != nil {
 			if m.uses[index].book = b; !m.uses[index].isRepeat {
 				cpucache.Prefetch(b)
 			}
@@ -66,19 +66,19 @@ func (m *Market) Prefetch(commands []*command.Command) {
 	}
 }
 
-func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
+func (m *Market) addUse(c *command.Command, id command.BookID, account uint64) {
 	isRepeat := false
 	if last := len(m.uses) - 1; last >= 0 {
 		previous := &m.uses[last]
-		isRepeat = previous.commodity == hashtable.ID(commodity) && previous.command.Type == c.Type && c.Type != command.TypeRead && len(c.IDs) == 0
+		isRepeat = previous.id == hashtable.ID(id) && previous.command.Type == c.Type && c.Type != command.TypeRead && len(c.IDs) == 0
 		// An order that follows another on its book needs its trader only if it rests, and a settlement has several operations for an account.
 		if isRepeat && (c.Type == command.TypePlaceOrder || previous.account == account) {
 			return
 		}
 	}
-	if m.config.Slots.Contains(command.BookSlot(commodity)) {
-		m.books.Prefetch(hashtable.ID(commodity))
-		m.uses = append(m.uses, bookUse{commodity: hashtable.ID(commodity), account: account, command: c, isRepeat: isRepeat})
+	if m.config.Slots.Contains(id.Slot()) {
+		m.books.Prefetch(hashtable.ID(id))
+		m.uses = append(m.uses, bookUse{id: hashtable.ID(id), account: account, command: c, isRepeat: isRepeat})
 	}
 }
 

@@ -336,7 +336,7 @@ func (s *scenario) checkEverythingSettles() {
 	}
 	requireEqual(s.t, "order index", s.orderIndex, map[indexKey]int64{})
 	for _, b := range s.books.All() {
-		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[b.commodity], s.escrowGoods[b.commodity], int64(countTraders(b))}, []int64{0, 0, 0})
+		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[b.id.Commodity()], s.escrowGoods[b.id.Commodity()], int64(countTraders(b))}, []int64{0, 0, 0})
 		b.releaseVectors()
 		requireEqual(s.t, "cache lines left after releaseVectors", countCacheLines(reflect.ValueOf(*b.bookContents)), 0)
 	}

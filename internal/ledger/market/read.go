@@ -12,9 +12,13 @@ import (
 // and changes no replicated state.
 func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
 	*view = meridianv1.BookView{
-		Commodity: c.Order.Commodity, Bids: view.Bids[:0], Asks: view.Asks[:0], Orders: view.Orders[:0], Candles: view.Candles[:0],
+		Commodity: c.Order.Commodity, Market: c.Order.Market, BestPrices: view.BestPrices[:0],
+		Bids: view.Bids[:0], Asks: view.Asks[:0], Orders: view.Orders[:0], Candles: view.Candles[:0],
 	}
-	b := m.findBook(c.Order.Commodity)
+	b := m.findBook(c.Order.BookID())
+	if c.BookQuery.MarketLimit > 0 {
+		m.readBestPrices(c.Order.BookID(), b, int(c.BookQuery.MarketLimit), view)
+	}
 	if b == nil {
 		return
 	}

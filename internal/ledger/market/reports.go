@@ -95,7 +95,7 @@ func (b *book) settleReports(t *trader, encoded []byte) {
 		settled, _ := command.ReadOrderReport(&reader)
 		index := t.reports.first
 		if index == noIndex || b.reports.at(index).OrderID != settled.OrderID {
-			panic(fmt.Sprintf("market: settlement of a report of order %d, which is not the first of account %d in book %d", settled.OrderID, t.account, b.commodity))
+			panic(fmt.Sprintf("market: settlement of a report of order %d, which is not the first of account %d in the book of %v", settled.OrderID, t.account, b.id))
 		}
 		first := b.reports.at(index)
 		if first.Quantity > settled.Quantity {

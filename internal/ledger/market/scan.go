@@ -33,12 +33,12 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 		return err
 	}
 	for _, header := range headers {
-		if !slots.Contains(command.BookSlot(header.commodity)) {
+		if !slots.Contains(header.id.Slot()) {
 			continue
 		}
 		var escrowMoney, escrowGoods uint128.Total
 		payableMoney, payableGoods := new(big.Int), new(big.Int)
-		err := scanContents(reader, &header, contentsVisitor{
+		err := scanContents(reader, &header.bookHeader, contentsVisitor{
 			visitOrder: func(_ uint64, terms orderTerms) {
 				money, goods := terms.getEscrow()
 				escrowMoney.Add(money)
@@ -58,7 +58,7 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 			return err
 		}
 		visit(BookTotals{
-			Commodity: header.commodity, OpenOrderCount: header.openOrderCount, EscrowMoney: escrowMoney.Big(),
+			Commodity: header.id.Commodity(), OpenOrderCount: header.openOrderCount, EscrowMoney: escrowMoney.Big(),
 			EscrowQuantity: escrowGoods.Big(), PayableMoney: payableMoney, PayableQuantity: payableGoods,
 			BurnedFees: header.burnedFees.Big(),
 		})
@@ -69,19 +69,19 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 // ScanOrders passes the stored resting orders of the books in slots to visit, in the order of their keys. It may run on any goroutine.
 func ScanOrders(reader rows.Reader, slots command.SlotRange, visit func(*meridianv1.OrderRow)) error {
 	headers, _, err := scanHeaders(reader)
-	slices.SortFunc(headers, func(left, right bookHeader) int {
-		return bytes.Compare(appendRowKey(nil, left.commodity, 0, 0), appendRowKey(nil, right.commodity, 0, 0))
+	slices.SortFunc(headers, func(left, right storedHeader) int {
+		return bytes.Compare(appendRowKey(nil, left.id, 0, 0), appendRowKey(nil, right.id, 0, 0))
 	})
 	for _, header := range headers {
-		if err != nil || header.openOrderCount == 0 || !slots.Contains(command.BookSlot(header.commodity)) {
+		if err != nil || header.openOrderCount == 0 || !slots.Contains(header.id.Slot()) {
 			continue
 		}
-		reader.Scan(appendRowKey(nil, header.commodity, orderRow, 0), appendRowKey(nil, header.commodity, orderRow+1, 0), func(key, value []byte) bool {
+		reader.Scan(appendRowKey(nil, header.id, orderRow, 0), appendRowKey(nil, header.id, orderRow+1, 0), func(key, value []byte) bool {
 			row := codec.NewReader(value)
 			terms := readOrderTerms(&row)
 			if err = checkEndOfRow(key, &row); err == nil && terms.quantity != 0 {
 				visit(&meridianv1.OrderRow{
-					Account: terms.account, Id: terms.id, Commodity: header.commodity, Side: terms.side, Price: terms.price,
+					Account: terms.account, Id: terms.id, Market: header.id.Market(), Commodity: header.id.Commodity(), Side: terms.side, Price: terms.price,
 					RemainingQuantity: terms.quantity, ExpireTime: terms.expireTime,
 				})
 			}
@@ -93,7 +93,7 @@ func ScanOrders(reader rows.Reader, slots command.SlotRange, visit func(*meridia
 
 // scanHeaders returns the headers of all stored books, which may include some of other shards. hasLayoutRow is false
 // before the first checkpoint.
-func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, err error) {
+func scanHeaders(reader rows.Reader) (headers []storedHeader, hasLayoutRow bool, err error) {
 	layout, found := reader.Get(layoutKey, nil)
 	if !found {
 		return nil, false, nil
@@ -102,7 +102,7 @@ func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, e
 		return nil, false, fmt.Errorf("the market's rows have layout version %x, expected %d", layout, layoutVersion)
 	}
 	reader.Scan(appendHeaderKey(nil, 0), rows.AppendPrefix(nil, rows.ShardSlot, headerTable+1), func(key, value []byte) bool {
-		var header bookHeader
+		var header storedHeader
 		header, err = decodeHeader(key, value)
 		headers = append(headers, header)
 		return err == nil
@@ -120,16 +120,18 @@ type contentsVisitor struct {
 
 // scanContents decodes the rows of a book, and checks their numbers against header.
 func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisitor) (err error) {
-	var openOrderCount, payableCount int
+	var openOrderCount int
+	var payableCount int32
 	var candleCount uint64
-	lower, upper := appendRowKey(nil, header.commodity, 0, 0), append(appendRowKey(nil, header.commodity, math.MaxUint8, math.MaxUint64), 0)
+	lower, upper := appendRowKey(nil, header.id, 0, 0), append(appendRowKey(nil, header.id, math.MaxUint8, math.MaxUint64), 0)
 	reader.Scan(lower, upper, func(key, value []byte) bool {
-		if len(key) != rowKeyLength {
+		if len(key) != len(lower) {
 			err = newRowError(key)
 			return false
 		}
-		number, row := binary.BigEndian.Uint64(key[numberOffset:]), codec.NewReader(value)
-		switch rowKind(key[kindOffset]) {
+		suffix := key[len(key)-rowSuffixBytes:]
+		number, row := binary.BigEndian.Uint64(suffix[1:]), codec.NewReader(value)
+		switch rowKind(suffix[0]) {
 		case orderRow:
 			terms := readOrderTerms(&row)
 			if !command.IsKnownSide(terms.side) {
@@ -159,7 +161,7 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 	})
 	expectedCandleCount := min(header.candleCount, command.MaxCandleCount)
 	if err == nil && (openOrderCount != header.openOrderCount || payableCount != header.payableCount || candleCount != expectedCandleCount) {
-		err = fmt.Errorf("book %d has rows for %d open orders, %d payables and %d candles, expected %d, %d and %d: %w", header.commodity,
+		err = fmt.Errorf("the book of %v has rows for %d open orders, %d payables and %d candles, expected %d, %d and %d: %w", header.id,
 			openOrderCount, payableCount, candleCount, header.openOrderCount, header.payableCount, expectedCandleCount, codec.ErrMalformed)
 	}
 	return err

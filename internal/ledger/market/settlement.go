@@ -45,7 +45,7 @@ func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command
 
 func (b *book) appendOperations(t *trader, reports []byte, c *command.Command) {
 	appendOperation := func(operationType command.OperationType, amount int64, key uint64) {
-		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
+		c.Operations = append(c.Operations, command.NewBookOperation(operationType, b.id, t.account, amount, key))
 	}
 	// A payable leaves its queue only through an operation. One is empty if the fee took all the proceeds of a partial fill.
 	isEmpty := t.payable == payable{} && t.closedOrders.first == noIndex
@@ -73,10 +73,10 @@ func (b *book) appendOperations(t *trader, reports []byte, c *command.Command) {
 func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, effects *effect.List) {
 	for start, end := 0, 0; start < len(c.Operations); start = end {
 		first := &c.Operations[start]
-		for end < len(c.Operations) && c.Operations[end].Account == first.Account && c.Operations[end].Asset == first.Asset {
+		for end < len(c.Operations) && c.Operations[end].Account == first.Account && c.Operations[end].BookID() == first.BookID() {
 			end++
 		}
-		b := m.findBook(first.Asset)
+		b := m.findBook(first.BookID())
 		m.beginChange(b)
 		b.settlePayable(c.Operations[start:end], acceptedMoney[start], c.Number, effects)
 		m.finishChange(b)
@@ -88,7 +88,7 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 func (m *Market) DeferPayables(c *command.Command, accounts []uint64) {
 	for index := range c.Operations {
 		if operation := &c.Operations[index]; slices.Contains(accounts, operation.Account) {
-			b := m.findBook(operation.Asset)
+			b := m.findBook(operation.BookID())
 			if traderIndex := b.findTrader(operation.Account); !b.traders.at(traderIndex).isSetAside {
 				m.beginChange(b)
 				b.dequeuePayable(traderIndex).isSetAside = true
@@ -105,7 +105,7 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 	account := operations[0].Account
 	traderIndex := b.findTrader(account)
 	if traderIndex == noIndex || b.traders.at(traderIndex).sequence == 0 {
-		panic(fmt.Sprintf("market: settlement of account %d, which has no payable in book %d", account, b.commodity))
+		panic(fmt.Sprintf("market: settlement of account %d, which has no payable in the book of %v", account, b.id))
 	}
 	t := b.dequeuePayable(traderIndex)
 	for index := range operations {
@@ -147,7 +147,7 @@ func (b *book) subtractProceeds(t *trader, money, goods int64, builtAt uint64, e
 func (b *book) removeNotice(t *trader, orderID uint64) {
 	index := t.closedOrders.first
 	if index == noIndex || b.orders.at(index).id != orderID {
-		panic(fmt.Sprintf("market: settlement of order %d, which is not the first closed order of account %d in book %d", orderID, t.account, b.commodity))
+		panic(fmt.Sprintf("market: settlement of order %d, which is not the first closed order of account %d in the book of %v", orderID, t.account, b.id))
 	}
 	b.orderRows.markDeleted(index, b.orders.at(index).sequence)
 	b.removeFromList(&t.closedOrders, traderLinks, index)

@@ -19,11 +19,14 @@ type bookExecutor struct {
 // decideLocally runs the command of f on a local book, at a new timestamp. The effects in scratch must be empty.
 func (b *bookExecutor) decideLocally(f *fragment, creditLimit int64) (timestamp int64, refusal *meridianv1.Error) {
 	c := &f.command
-	if b.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
+	if c.UsesRegionalMarkets() && b.entryVersion < command.EntryVersion7 {
+		// The shard has yet to learn of the cluster version that the gateway has seen.
+		timestamp, refusal = b.clock.IssueTimestamp(), newUnavailableError("shard %d is upgrading, and has no regional markets yet", b.id)
+	} else if b.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
 		timestamp, refusal = b.clock.IssueTimestamp(), b.feeBooks.checkFeeRecipient(c)
-	} else if timestamp, refusal = b.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil {
+	} else if timestamp, refusal = b.issueUnexpiredTimestamp(c); refusal == nil {
 		if refusal = b.checkOrderExpiries(c, timestamp); refusal == nil && c.MayMatch() {
-			refusal = b.freezes.requireCheckedBook(c.Order.Commodity)
+			refusal = b.freezes.requireCheckedBook(c.Order.BookID())
 		}
 	}
 	if refusal != nil {

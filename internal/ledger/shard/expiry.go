@@ -25,20 +25,24 @@ func (b *bookExecutor) expireOrders() {
 	}
 }
 
-// issueUnexpiredTimestamp returns a new timestamp at which the book of commodity has no expired order, after closing
-// those that it has. It returns an error if they are too many for this entry. It resets the effects in scratch.
-func (b *bookExecutor) issueUnexpiredTimestamp(commodity uint32) (int64, *meridianv1.Error) {
+// issueUnexpiredTimestamp returns a new timestamp at which the books of c have no expired order, after closing
+// those that they have. It returns an error if they are too many for this entry. It resets the effects in scratch.
+func (b *bookExecutor) issueUnexpiredTimestamp(c *command.Command) (int64, *meridianv1.Error) {
 	maxCount := max(maxEntryExpiryCount, b.entryExpiryCount+minCommandExpiryCount)
 	for {
 		timestamp := b.clock.IssueTimestamp()
-		if !b.market.HasExpiredOrders(commodity, timestamp) {
+		book := b.market.FindExpiredBook(c, timestamp)
+		if book == 0 {
 			return timestamp, nil
 		}
-		if b.entryExpiryCount == maxCount {
-			return timestamp, newUnavailableError("the book of commodity %d is closing its expired orders", commodity)
+		if b.entryExpiryCount >= maxCount {
+			return timestamp, newUnavailableError("the book of %v is closing its expired orders", book)
 		}
 		limit := maxCount - b.entryExpiryCount
-		b.entryExpiryCount += b.market.ExpireBookOrders(commodity, timestamp, limit, &b.scratch.effects)
+		b.entryExpiryCount += b.market.ExpireBookOrders(book, timestamp, limit, &b.scratch.effects)
+		if book != c.Order.BookID() {
+			b.entryExpiryCount += bookCost // A read of best prices may have to load each of many books.
+		}
 		b.recordOwnTransaction(kindExpiry)
 		b.scratch.effects.Reset()
 	}
@@ -47,5 +51,5 @@ func (b *bookExecutor) issueUnexpiredTimestamp(commodity uint32) (int64, *meridi
 // MustLogRead reports whether c reads a book that has an expired order at the shard's clock or at wallTime.
 // ApplyCommand closes such orders before it reads, which TryRead cannot.
 func (s *Shard) MustLogRead(c *command.Command, wallTime int64) bool {
-	return s.market.HasExpiredOrders(c.Order.Commodity, max(s.clock.Value(), wallTime))
+	return s.market.FindExpiredBook(c, max(s.clock.Value(), wallTime)) != 0
 }

@@ -101,7 +101,7 @@ func (x *feeBookIndexer) appendFeeBooks(buffer []byte, accountSlots command.Slot
 		}
 	}
 	for _, recipient := range x.market.ListFeeRecipients(accountSlots, settlements) {
-		buffer = appendUints(buffer, recipient.Account, uint64(recipient.Commodity))
+		buffer = appendUints(buffer, recipient.Account, uint64(recipient.Book))
 	}
 	return buffer
 }
@@ -113,8 +113,8 @@ func (x *feeBookIndexer) handleFeeBookReply(reader *codec.Reader) {
 		return
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
-		if account, commodity := reader.Uint(), uint32(reader.Uint()); x.slots.Contains(command.AccountSlot(account)) {
-			x.economy.AddFeeBook(account, commodity)
+		if account, book := reader.Uint(), command.BookID(reader.Uint()); x.slots.Contains(command.AccountSlot(account)) {
+			x.economy.AddFeeBook(account, book)
 		}
 	}
 	index, _ := slices.BinarySearchFunc(x.indexedSlots, bookSlots, func(left, right command.SlotRange) int { return cmp.Compare(left.First, right.First) })

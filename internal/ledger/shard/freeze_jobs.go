@@ -23,7 +23,7 @@ type freezeJobType byte
 const (
 	// jobCancelOrders has the books close the orders of the frozen account that is its subject.
 	jobCancelOrders freezeJobType = 1
-	// jobCheckBook asks the shards of the accounts with open orders in the book of its subject, a commodity, whether
+	// jobCheckBook asks the shards of the accounts with open orders in the book that is its subject whether
 	// they are frozen.
 	jobCheckBook freezeJobType = 2
 )
@@ -35,7 +35,7 @@ type freezeJobKey struct {
 
 func (k freezeJobKey) getSlot() command.Slot {
 	if k.kind == jobCheckBook {
-		return command.BookSlot(uint32(k.subject))
+		return command.BookID(k.subject).Slot()
 	}
 	return command.AccountSlot(k.subject)
 }
@@ -52,25 +52,25 @@ func readFreezeJobKey(reader *codec.Reader) freezeJobKey {
 	return key
 }
 
-// freezeItem is an order of a jobCancelOrders, or an account, with commodity 0, of a jobCheckBook.
+// freezeItem is an order of a jobCancelOrders, or an account, with book 0, of a jobCheckBook.
 type freezeItem struct {
-	commodity uint32
-	id        uint64
+	book command.BookID
+	id   uint64
 }
 
 func (i freezeItem) getSlot() command.Slot {
-	if i.commodity == 0 {
+	if i.book == 0 {
 		return command.AccountSlot(i.id)
 	}
-	return command.BookSlot(i.commodity)
+	return i.book.Slot()
 }
 
 func (i freezeItem) append(buffer []byte) []byte {
-	return appendUints(buffer, uint64(i.commodity), i.id)
+	return appendUints(buffer, uint64(i.book), i.id)
 }
 
 func readFreezeItem(reader *codec.Reader) freezeItem {
-	return freezeItem{uint32(reader.Uint()), reader.Uint()}
+	return freezeItem{command.BookID(reader.Uint()), reader.Uint()}
 }
 
 // freezeJob has each item of its subject confirmed by the item's shard. No item is added while it runs.
@@ -189,10 +189,10 @@ func (m *freezeManager) startFreezeRound(key freezeJobKey, job *freezeJob) (cost
 		if isLast = cost < maxFreezeCost; !isLast {
 			return false
 		}
-		switch item.commodity {
+		switch item.book {
 		case 0:
 			cost += accountCost
-		case job.cursor.commodity:
+		case job.cursor.book:
 			cost++
 		default:
 			cost += bookCost

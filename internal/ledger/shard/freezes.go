@@ -91,33 +91,33 @@ func (m *freezeManager) refuseOverdueResponses(key freezeJobKey, job *freezeJob)
 	}
 }
 
-// requireCheckedBook returns an error, and starts the check, if the local book of commodity must not match yet.
-func (m *freezeManager) requireCheckedBook(commodity uint32) *meridianv1.Error {
-	if !m.market.IsUnchecked(commodity) {
+// requireCheckedBook returns an error, and starts the check, if the local book must not match yet.
+func (m *freezeManager) requireCheckedBook(book command.BookID) *meridianv1.Error {
+	if !m.market.IsUnchecked(book) {
 		return nil
 	}
-	m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
-	return newUnavailableError("the book of commodity %d is checking its orders for frozen accounts, once after an upgrade", commodity)
+	m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(book)})
+	return newUnavailableError("the book of %v is checking its orders for frozen accounts, once after an upgrade", book)
 }
 
 func (m *freezeManager) startBookChecks() {
 	if m.entryVersion < command.EntryVersion3 {
 		return
 	}
-	for _, commodity := range m.market.ListUncheckedBooks(maxBookCheckCount) {
-		m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	for _, book := range m.market.ListUncheckedBooks(maxBookCheckCount) {
+		m.jobs.startJob(freezeJobKey{jobCheckBook, uint64(book)})
 	}
 }
 
 // visitFreezeItems calls visit for the items of a job that follow cursor, in order, until it returns false.
 func (m *freezeManager) visitFreezeItems(key freezeJobKey, cursor freezeItem, visit func(freezeItem) bool) {
-	switch commodity := uint32(key.subject); {
+	switch book := command.BookID(key.subject); {
 	case key.kind == jobCancelOrders:
-		m.economy.VisitOrders(key.subject, cursor.commodity, cursor.id, func(commodity uint32, orderID uint64) bool {
-			return visit(freezeItem{commodity, orderID})
+		m.economy.VisitOrders(key.subject, cursor.book, cursor.id, func(book command.BookID, orderID uint64) bool {
+			return visit(freezeItem{book, orderID})
 		})
-	case m.market.IsUnchecked(commodity):
-		m.market.VisitUncheckedAccounts(commodity, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
+	case m.market.IsUnchecked(book):
+		m.market.VisitUncheckedAccounts(book, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
 	}
 }
 
@@ -130,7 +130,7 @@ func (m *freezeManager) executeFreezeRequest(kind freezeJobType, items []freezeI
 		case !m.slots.Contains(item.getSlot()):
 			isConfirmed = false
 		case kind == jobCancelOrders:
-			m.market.CloseOrder(item.commodity, item.id, &m.scratch.effects)
+			m.market.CloseOrder(item.book, item.id, &m.scratch.effects)
 		case m.economy.IsFrozen(item.id):
 			m.jobs.startJob(getCancellationKey(item.id))
 			isConfirmed = false
@@ -144,7 +144,7 @@ func (m *freezeManager) executeFreezeRequest(kind freezeJobType, items []freezeI
 
 func (m *freezeManager) completeFreezeJob(key freezeJobKey, job *freezeJob) {
 	if key.kind == jobCheckBook {
-		m.market.MarkChecked(uint32(key.subject))
+		m.market.MarkChecked(command.BookID(key.subject))
 	}
 	for _, held := range job.responses {
 		response := m.beginResponse(held.timestamp)

@@ -33,7 +33,7 @@ func (s *sharedState) beginRecord(c *command.Command, transactionID uint64, time
 // beginCoordinatorRecord is beginRecord with the fields that only the actor's shard stores.
 func (s *sharedState) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := s.beginRecord(c, transactionID, timestamp)
-	record.Metadata, record.Commodity, record.Fingerprint = c.Metadata, c.Order.Commodity, c.Fingerprint
+	record.Metadata, record.Market, record.Commodity, record.Fingerprint = c.Metadata, c.Order.Market, c.Order.Commodity, c.Fingerprint
 	if len(c.Operator) > 0 {
 		record.Operator = string(c.Operator)
 	}

@@ -18,7 +18,7 @@ type Index uint8
 const (
 	// IndexAccount has the committed records with an effect on an account, or with its result as the actor.
 	IndexAccount Index = 0
-	// IndexBook has the records with an effect on the book of a commodity.
+	// IndexBook has the records with an effect on the book with a command.BookID.
 	IndexBook Index = 1
 	// IndexRelatedAccount has the committed records that list a related account.
 	IndexRelatedAccount Index = 2
@@ -95,7 +95,7 @@ func (m *memtable) addRecord(record *meridianv1.TransactionRecord, address recor
 
 func (m *memtable) addEffect(added *meridianv1.Effect, address recordAddress) {
 	if effect.IsOnBook(added.Type) {
-		m.addPosting(IndexBook, uint64(added.Commodity), address)
+		m.addPosting(IndexBook, uint64(command.MakeBookID(added.Market, added.Commodity)), address)
 		return
 	}
 	if added.Account != 0 {

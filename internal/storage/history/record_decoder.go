@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // Decoder decodes entries into records, whose messages it allocates many at a time. The zero value
@@ -135,7 +136,7 @@ func (d *Decoder) readFootprint(record *meridianv1.TransactionRecord, mask uint6
 		record.OtherAccounts = d.readAccounts()
 	}
 	if mask&hasCommodity != 0 {
-		record.Commodity = uint32(d.reader.Uint())
+		record.Market, record.Commodity = command.BookID(d.reader.Uint()).Split()
 	}
 }
 
@@ -232,7 +233,7 @@ func (d *Decoder) readUncommonFields(effect *meridianv1.Effect, mask uint64) {
 		effect.RelatedItemId = readID(&d.reader, d.context.itemID)
 	}
 	if mask&fieldCommodity != 0 {
-		effect.Commodity = uint32(d.reader.Uint())
+		effect.Market, effect.Commodity = command.BookID(d.reader.Uint()).Split()
 	}
 	if mask&fieldOrderID != 0 {
 		effect.OrderId = d.readOrderID()

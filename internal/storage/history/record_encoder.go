@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // AppendBody appends the encoding of all fields of record but its timestamp and transaction ID.
@@ -45,7 +46,7 @@ func getRecordMask(record *meridianv1.TransactionRecord) uint64 {
 		selectBit(record.Fingerprint != 0, hasFingerprint) |
 		selectBit(len(record.Leases) > 0, hasLeases) |
 		selectBit(len(record.OtherAccounts) > 0, hasOtherAccounts) |
-		selectBit(record.Commodity != 0, hasCommodity) |
+		selectBit(record.Market|record.Commodity != 0, hasCommodity) |
 		selectBit(len(record.Metadata) > 0, hasMetadata) |
 		selectBit(len(record.RelatedAccounts) > 0, hasRelatedAccounts) |
 		selectBit(record.Operator != "", hasOperator) |
@@ -112,7 +113,7 @@ func (c *recordContext) appendFootprint(buffer []byte, record *meridianv1.Transa
 		buffer = c.appendAccounts(buffer, record.OtherAccounts)
 	}
 	if mask&hasCommodity != 0 {
-		buffer = codec.AppendUint(buffer, uint64(record.Commodity))
+		buffer = codec.AppendUint(buffer, uint64(command.MakeBookID(record.Market, record.Commodity)))
 	}
 	return buffer
 }
@@ -159,7 +160,7 @@ func getEffectMask(effect *meridianv1.Effect) uint64 {
 		selectBit(effect.Quantity != 0, fieldQuantity) |
 		selectBit(effect.Version != 0, fieldVersion)
 	others := uint64(effect.ExpireTime|effect.Price|effect.RemainingQuantity) | effect.RelatedItemId | effect.OrderId | effect.Key | effect.Epoch |
-		uint64(effect.Currency|effect.Commodity|effect.FirstSlot|effect.LastSlot|uint32(effect.Side)) | uint64(len(effect.ItemIds)|len(effect.Locations))
+		uint64(effect.Currency|effect.Market|effect.Commodity|effect.FirstSlot|effect.LastSlot|uint32(effect.Side)) | uint64(len(effect.ItemIds)|len(effect.Locations))
 	if others == 0 && !effect.Flag && effect.Items == nil {
 		return mask
 	}
@@ -168,7 +169,7 @@ func getEffectMask(effect *meridianv1.Effect) uint64 {
 		selectBit(effect.ExpireTime != 0, fieldExpireTime) |
 		selectBit(effect.RelatedItemId != 0, fieldRelatedItemID) |
 		selectBit(effect.Currency != 0, fieldCurrency) |
-		selectBit(effect.Commodity != 0, fieldCommodity) |
+		selectBit(effect.Market|effect.Commodity != 0, fieldCommodity) |
 		selectBit(effect.OrderId != 0, fieldOrderID) |
 		selectBit(effect.Price != 0, fieldPrice) |
 		selectBit(effect.Side != 0, fieldSide) |
@@ -248,7 +249,7 @@ func (c *recordContext) appendUncommonFields(buffer []byte, effect *meridianv1.E
 		buffer = appendID(buffer, effect.RelatedItemId, c.itemID)
 	}
 	if mask&fieldCommodity != 0 {
-		buffer = codec.AppendUint(buffer, uint64(effect.Commodity))
+		buffer = codec.AppendUint(buffer, uint64(command.MakeBookID(effect.Market, effect.Commodity)))
 	}
 	if mask&fieldOrderID != 0 {
 		buffer = c.appendOrderID(buffer, effect.OrderId)

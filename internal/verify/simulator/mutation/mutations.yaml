@@ -215,7 +215,7 @@
   test: TestExpiredOrdersAreNotReadAmendedOrCancelled
   target: ledger
   file: internal/ledger/shard/expiry.go
-  original: "if !b.market.HasExpiredOrders(commodity, timestamp) {"
+  original: "if book == 0 {"
   mutated: "if timestamp > 0 {"
 - name: expired-taker-fills
   expected_violation: "checker: "
@@ -263,8 +263,8 @@
   expected_violation: "no delivery puts the stack"
   target: ledger
   file: internal/ledger/economy/market.go
-  original: " || v.plan.items[v.findRow(legIndex, containerID)].isCheckedOut {"
-  mutated: " {"
+  original: " || isClosed {"
+  mutated: " || isClosed && false {"
 - name: freeze-succeeds-unconfirmed
   expected_violation: "after its freeze succeeded"
   target: ledger
