@@ -49,6 +49,7 @@ type Effect struct {
 	Version           uint64    `parquet:"version"`
 	RelatedItemID     uint64    `parquet:"related_item_id"`
 	Attributes        []byte    `parquet:"attributes"`
+	Market            uint32    `parquet:"market"`
 	Commodity         uint32    `parquet:"commodity"`
 	OrderID           uint64    `parquet:"order_id"`
 	Side              string    `parquet:"side,dict"`
@@ -109,7 +110,7 @@ func convertEffect(t *Transaction, index int, e *meridianv1.Effect) Effect {
 		Timestamp: t.Timestamp, Time: t.Time, TransactionID: t.TransactionID, EffectIndex: uint32(index), Kind: t.Kind, Reason: t.Reason,
 		Type: strings.TrimPrefix(meridianv1.EffectType_name[int32(e.Type)], "EFFECT_TYPE_"), Account: e.Account, Counterparty: e.Counterparty,
 		Currency: e.Currency, Amount: e.Amount, ItemID: e.ItemId, ItemType: e.ItemType, Quantity: e.Quantity, ContainerID: e.ContainerId,
-		Version: e.Version, RelatedItemID: e.RelatedItemId, Attributes: bytes.Clone(e.Attributes), Commodity: e.Commodity, OrderID: e.OrderId,
-		Side: formatSide(e.Side), Price: e.Price, RemainingQuantity: e.RemainingQuantity, ExpireTime: e.ExpireTime, Key: e.Key, Epoch: e.Epoch, Flag: e.Flag,
+		Version: e.Version, RelatedItemID: e.RelatedItemId, Attributes: bytes.Clone(e.Attributes), Market: e.Market, Commodity: e.Commodity,
+		OrderID: e.OrderId, Side: formatSide(e.Side), Price: e.Price, RemainingQuantity: e.RemainingQuantity, ExpireTime: e.ExpireTime, Key: e.Key, Epoch: e.Epoch, Flag: e.Flag,
 	}
 }

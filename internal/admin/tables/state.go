@@ -38,6 +38,7 @@ type Item struct {
 type Order struct {
 	Account           uint64 `json:"account,string"            parquet:"account"`
 	OrderID           uint64 `json:"order_id,string"           parquet:"order_id"`
+	Market            uint32 `json:"market"                    parquet:"market"`
 	Commodity         uint32 `json:"commodity"                 parquet:"commodity"`
 	Side              string `json:"side"                      parquet:"side,dict"`
 	Price             int64  `json:"price,string"              parquet:"price"`
@@ -83,7 +84,7 @@ func WriteState(d *Directory, receive func() (*meridianv1.StateBatch, error)) (t
 				return Item{r.Account, r.Id, r.Type, r.Quantity, r.ContainerId, r.Version, r.Attributes}
 			})),
 			orders.addRows(convertRows(batch.Orders, func(r *meridianv1.OrderRow) Order {
-				return Order{r.Account, r.Id, r.Commodity, formatSide(r.Side), r.Price, r.RemainingQuantity, r.ExpireTime}
+				return Order{r.Account, r.Id, r.Market, r.Commodity, formatSide(r.Side), r.Price, r.RemainingQuantity, r.ExpireTime}
 			})),
 			claims.addRows(convertRows(batch.Claims, func(r *meridianv1.ClaimRow) Claim { return Claim{r.Account, r.Key, r.Holder} })),
 			frozenAccounts.addRows(convertRows(batch.FrozenAccounts, func(account uint64) FrozenAccount { return FrozenAccount{account} })),

@@ -171,7 +171,7 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*merid
 	case operationListAccount:
 		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToAccount(record, key) }
 	case operationListBook:
-		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool { return trimToBook(record, uint32(key)) }
+		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool { return trimToBook(record, command.BookID(key)) }
 	case operationListRelated:
 		return history.IndexRelatedAccount, func(record *meridianv1.TransactionRecord) bool {
 			return request.slots.Contains(command.AccountSlot(record.Actor)) && s.Slots.Contains(command.AccountSlot(record.Actor)) &&
@@ -181,7 +181,7 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*merid
 		return history.IndexItem, func(record *meridianv1.TransactionRecord) bool { return trimToItem(record, key) }
 	case operationListPurchases:
 		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool {
-			return trimToPurchases(record, uint32(key), request.filter, request.container)
+			return trimToPurchases(record, command.BookID(key), request.filter, request.container)
 		}
 	case operationListPlacement:
 		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToPlacement(record, request.filter) }

@@ -29,7 +29,7 @@ func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHisto
 		list.operation, list.key, to = operationListAccount, request.Account, makeAccountTarget(request.Account)
 		list.splitsRecords, list.effectOffset = request.SplitRecords, int(request.Before.GetEffectOffset())
 	case request.Commodity != 0:
-		list.operation, list.key, to = operationListBook, uint64(request.Commodity), makeSlotTarget(command.BookSlot(request.Commodity))
+		list.operation, list.key, to = operationListBook, uint64(command.GetBookID(request)), makeSlotTarget(command.BookSlot(request.Commodity))
 	default:
 		list.operation, list.key = operationListRelated, request.RelatedAccount
 		return s.listRelated(ctx, list, response)
@@ -53,6 +53,8 @@ func validateListHistory(request *meridianv1.ListHistory) error {
 	case len(slices.DeleteFunc(subjects, func(subject uint64) bool { return subject == 0 })) != 1:
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "list_history needs exactly one of account (%d), commodity (%d) and related_account (%d)",
 			request.GetAccount(), request.GetCommodity(), request.GetRelatedAccount())
+	case request.Market != 0 && request.Commodity == 0:
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "list_history.market is %d, which needs commodity", request.Market)
 	case request.SplitRecords && request.Account == 0:
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "split_records needs account")
 	case request.Before.GetEffectOffset() != 0 && !request.SplitRecords:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // listOrders reads a page of the account's order index, and each book that it names. It takes the books from a hint,
@@ -56,10 +57,10 @@ func (s *Service) listOrders(ctx context.Context, request *meridianv1.ListOrders
 // planBookReads returns a read of each book that the order index in view names, and whether that is one of several pages.
 func planBookReads(request *meridianv1.ListOrders, view *meridianv1.AccountView) (reads []*meridianv1.Read, isPaged bool) {
 	isPaged = view.HasMoreOrders || request.After != nil
-	// The index is in commodity order.
+	// The index is in book order.
 	for index, order := range view.Orders {
-		if index == 0 || order.Commodity != view.Orders[index-1].Commodity {
-			reads = append(reads, &meridianv1.Read{Book: &meridianv1.BookQuery{Commodity: order.Commodity, Account: request.Account}})
+		if index == 0 || command.GetBookID(order) != command.GetBookID(view.Orders[index-1]) {
+			reads = append(reads, &meridianv1.Read{Book: &meridianv1.BookQuery{Market: order.Market, Commodity: order.Commodity, Account: request.Account}})
 		}
 		// Without IDs, a book would return the orders of other pages too. Order ID 0 marks a payable.
 		if query := reads[len(reads)-1].Book; isPaged && order.OrderId != 0 {

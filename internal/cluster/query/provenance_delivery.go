@@ -23,7 +23,7 @@ func (s *Service) findSettledGoods(ctx context.Context, position history.Positio
 			return nil, err
 		}
 		history.KeepEffects(parts[0], func(found *meridianv1.Effect) bool {
-			return found.Type == effectType && found.Account == stack.Account && found.Commodity == stack.Commodity && found.Quantity > 0
+			return found.Type == effectType && found.Account == stack.Account && command.GetBookID(found) == command.GetBookID(stack) && found.Quantity > 0
 		})
 		return parts[0].Effects, nil
 	}
@@ -48,7 +48,7 @@ func newPurchasesTrace(goods *meridianv1.Effect) *trace {
 		return nil
 	}
 	return &trace{
-		traceKey: traceKey{kind: tracePurchases, subject: uint64(goods.Commodity), account: goods.Account, container: goods.ContainerId, settledThrough: int64(goods.Key)},
+		traceKey: traceKey{kind: tracePurchases, subject: uint64(command.GetBookID(goods)), account: goods.Account, container: goods.ContainerId, settledThrough: int64(goods.Key)},
 		before:   history.Position{Timestamp: int64(goods.Key) + 1}, missingQuantity: goods.Quantity,
 	}
 }

@@ -7,18 +7,19 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // groupKey identifies an account or a book. The other field is 0.
 type groupKey struct {
-	account   uint64
-	commodity uint32
+	account uint64
+	book    command.BookID
 }
 
 func compareGroupKeys(left, right groupKey) int {
-	return cmp.Or(cmp.Compare(left.account, right.account), cmp.Compare(left.commodity, right.commodity))
+	return cmp.Or(cmp.Compare(left.account, right.account), cmp.Compare(left.book, right.book))
 }
 
 // effectGroups has the effects that the traces report of one transaction.
@@ -34,7 +35,7 @@ type effectGroup struct {
 func (g effectGroups) addEffects(effects []*meridianv1.Effect) {
 	key := groupKey{account: effects[0].Account}
 	if effect.IsOnBook(effects[0].Type) {
-		key = groupKey{commodity: effects[0].Commodity}
+		key = groupKey{book: command.GetBookID(effects[0])}
 	}
 	// One effect stands for all the items of an import.
 	if group := g[key]; group == nil {
@@ -98,7 +99,7 @@ func (s *Service) readStoredEffects(ctx context.Context, record *meridianv1.Tran
 	to := makeAccountTarget(first.Account)
 	request := shardRequest{operation: operationListItems, before: getBoundIncluding(record), minTimestamp: record.Timestamp, limit: 1}
 	if effect.IsOnBook(first.Type) {
-		to, request.operation, request.key = makeSlotTarget(history.GetEffectSlot(first)), operationListBook, uint64(first.Commodity)
+		to, request.operation, request.key = makeSlotTarget(history.GetEffectSlot(first)), operationListBook, uint64(command.GetBookID(first))
 	} else {
 		for _, found := range effects {
 			request.keys = append(request.keys, found.ItemId)

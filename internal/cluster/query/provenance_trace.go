@@ -25,7 +25,7 @@ const (
 	traceItem traceKind = 1
 	// tracePlacement finds the transaction subject of account, which placed or amended a sell order.
 	tracePlacement traceKind = 2
-	// tracePurchases lists what made goods of the commodity subject payable to account for container, up to missingQuantity.
+	// tracePurchases lists what made goods of the book subject payable to account for container, up to missingQuantity.
 	tracePurchases traceKind = 3
 )
 
@@ -68,7 +68,7 @@ func (t *trace) makeRequest(limit int) (target, shardRequest) {
 		return makeAccountTarget(t.account), shardRequest{operation: operationListPlacement, key: t.account, filter: t.subject, before: t.before, limit: 1}
 	case tracePurchases:
 		limit = int(min(int64(limit), t.missingQuantity))
-		return makeSlotTarget(command.BookSlot(uint32(t.subject))), shardRequest{operation: operationListPurchases, key: t.subject, filter: t.account, container: t.container, before: t.before, limit: limit}
+		return makeSlotTarget(command.BookID(t.subject).Slot()), shardRequest{operation: operationListPurchases, key: t.subject, filter: t.account, container: t.container, before: t.before, limit: limit}
 	default:
 		return makeAccountTarget(t.account), shardRequest{operation: operationListItem, key: t.subject, before: t.before, limit: limit}
 	}

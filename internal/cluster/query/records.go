@@ -19,17 +19,17 @@ func trimToAccount(record *meridianv1.TransactionRecord, account uint64) bool {
 		record.Result != nil
 }
 
-func trimToBook(record *meridianv1.TransactionRecord, commodity uint32) bool {
+func trimToBook(record *meridianv1.TransactionRecord, book command.BookID) bool {
 	history.ClearActorFields(record)
 	return history.KeepEffects(record, func(found *meridianv1.Effect) bool {
-		return found.Commodity == commodity && effect.IsOnBook(found.Type)
+		return command.GetBookID(found) == book && effect.IsOnBook(found.Type)
 	})
 }
 
 // trimToPurchases keeps the effects that make goods payable to account for container: the fills of its resting buy orders,
 // the expiries of its sell orders, and the deferrals of its own action, with the sell orders that those goods came from.
-func trimToPurchases(record *meridianv1.TransactionRecord, commodity uint32, account, container uint64) bool {
-	if !trimToBook(record, commodity) {
+func trimToPurchases(record *meridianv1.TransactionRecord, book command.BookID, account, container uint64) bool {
+	if !trimToBook(record, book) {
 		return false
 	}
 	isOwn := func(found *meridianv1.Effect) bool { return found.Account == account && found.ContainerId == container }

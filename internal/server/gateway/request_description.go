@@ -24,7 +24,8 @@ const (
 	recordBytes = 8 << 10
 )
 
-// The keys of books, for their orders and for their reads, lie in ranges that few accounts use.
+// The keys of commodities, for their orders and for their reads, lie in ranges that few accounts use. The books of a
+// commodity share a key, as they share a shard.
 const (
 	firstOrderKey    = 0xB00C << 48
 	firstBookReadKey = 0xB00D << 48

@@ -226,7 +226,9 @@ func (s *submission) startRequest(request *meridianv1.Request, description *admi
 	if key := tracing.MakeKey(request.GetAction().GetRequestId()); key != 0 {
 		s.traceStart(key, token, now)
 	}
-	if isQuery(request) {
+	if failure := e.gateway.checkRegionalMarkets(request); failure != nil {
+		e.finishRequest(token, encodeFailure(failure), false)
+	} else if isQuery(request) {
 		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
 	} else if subscribe, isSubscribe := request.Body.(*meridianv1.Request_Subscribe); isSubscribe {
 		e.startSubscription(subscribe.Subscribe, token)

@@ -31,7 +31,7 @@ type row struct {
 	// amount is a balance, a quantity, or 1 for a claim or a frozen account.
 	amount int64
 	// asset is an item's type or an order's commodity.
-	asset uint32
+	asset, market uint32
 	// container is an item's container, or a claim's holder.
 	container, version uint64
 	attributes         []byte
@@ -92,7 +92,7 @@ func (t changeTable) addEffect(effect *meridianv1.Effect, sign int64) {
 		t.getChange(kindFrozen, effect.Account, 0).setExistence(effect.Flag)
 	case meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED:
 		order := t.getChange(kindOrder, effect.Account, effect.OrderId)
-		order.set = row{amount: order.set.amount + sign*effect.Quantity, asset: effect.Commodity, side: effect.Side, price: effect.Price, expireTime: effect.ExpireTime}
+		order.set = row{amount: order.set.amount + sign*effect.Quantity, asset: effect.Commodity, market: effect.Market, side: effect.Side, price: effect.Price, expireTime: effect.ExpireTime}
 		order.areTermsSet = true
 	case meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, meridianv1.EffectType_EFFECT_TYPE_ORDER_CANCELLED, meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
 		meridianv1.EffectType_EFFECT_TYPE_ORDER_REDUCED:
@@ -153,7 +153,8 @@ func (c *change) computeRow() (result row) {
 		result.amount = c.set.amount
 	}
 	if c.areTermsSet {
-		result.asset, result.version, result.side, result.price, result.expireTime = c.set.asset, c.set.version, c.set.side, c.set.price, c.set.expireTime
+		result.asset, result.version = c.set.asset, c.set.version
+		result.market, result.side, result.price, result.expireTime = c.set.market, c.set.side, c.set.price, c.set.expireTime
 	}
 	if c.isContainerSet {
 		result.container = c.set.container

@@ -67,7 +67,7 @@ func (s *Scan) ReadPage(cursor []byte, readRecords RecordReader) (batch *meridia
 	case phaseOrders:
 		err = market.ScanOrders(p, s.Slots, func(order *meridianv1.OrderRow) {
 			p.addStoredRow(rowKey{kindOrder, order.Account, order.Id}, row{
-				amount: order.RemainingQuantity, asset: order.Commodity, side: order.Side, price: order.Price, expireTime: order.ExpireTime,
+				amount: order.RemainingQuantity, asset: order.Commodity, market: order.Market, side: order.Side, price: order.Price, expireTime: order.ExpireTime,
 			})
 		})
 	case phaseChanges:
@@ -185,7 +185,7 @@ func (p *page) addRow(key rowKey, r row) {
 		})
 	case kindOrder:
 		batch.Orders = append(batch.Orders, &meridianv1.OrderRow{
-			Account: key.account, Id: key.id, Commodity: r.asset, Side: r.side, Price: r.price, RemainingQuantity: r.amount, ExpireTime: r.expireTime,
+			Account: key.account, Id: key.id, Market: r.market, Commodity: r.asset, Side: r.side, Price: r.price, RemainingQuantity: r.amount, ExpireTime: r.expireTime,
 		})
 	case kindClaim:
 		batch.Claims = append(batch.Claims, &meridianv1.ClaimRow{Account: key.account, Key: key.id, Holder: r.container})
