@@ -86,11 +86,15 @@ func (BackupStep) EnumDescriptor() ([]byte, []int) {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Step          BackupStep             `protobuf:"varint,2,opt,name=step,proto3,enum=meridian.v1.BackupStep" json:"step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Step  BackupStep             `protobuf:"varint,2,opt,name=step,proto3,enum=meridian.v1.BackupStep" json:"step,omitempty"`
+	// With BACKUP_STEP_RESUME: asks for BackupReply.files.
+	ListsFiles bool `protobuf:"varint,3,opt,name=lists_files,json=listsFiles,proto3" json:"lists_files,omitempty"`
+	// With BACKUP_STEP_TRANSFER: the indexes in BackupReply.files of the files that the node neither sends nor verifies.
+	OmittedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -137,12 +141,28 @@ func (x *BackupRequest) GetStep() BackupStep {
 	return BackupStep_BACKUP_STEP_UNSPECIFIED
 }
 
+func (x *BackupRequest) GetListsFiles() bool {
+	if x != nil {
+		return x.ListsFiles
+	}
+	return false
+}
+
+func (x *BackupRequest) GetOmittedIndexes() []uint32 {
+	if x != nil {
+		return x.OmittedIndexes
+	}
+	return nil
+}
+
 type BackupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cut   *ShardCut              `protobuf:"bytes,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The next part of the file at path.
-	Path          string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The files of the checkpoint, without parts. Only one with an archive_object has a digest.
+	Files         []*BackupFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +214,13 @@ func (x *BackupReply) GetPath() string {
 func (x *BackupReply) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupReply) GetFiles() []*BackupFile {
+	if x != nil {
+		return x.Files
 	}
 	return nil
 }
@@ -1056,7 +1083,9 @@ type BackupManifest struct {
 	// That of ClusterStatus.
 	AncestorClusterIds []string `protobuf:"bytes,9,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
 	// That of ClusterStatus. Empty before format version 3.
-	FormationId   string `protobuf:"bytes,10,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
+	FormationId string `protobuf:"bytes,10,opt,name=formation_id,json=formationId,proto3" json:"formation_id,omitempty"`
+	// Only in a base from format version 4 on: the base from which it has taken all parts that it has not written.
+	ParentBaseId  string `protobuf:"bytes,11,opt,name=parent_base_id,json=parentBaseId,proto3" json:"parent_base_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1190,13 @@ func (x *BackupManifest) GetFormationId() string {
 	return ""
 }
 
+func (x *BackupManifest) GetParentBaseId() string {
+	if x != nil {
+		return x.ParentBaseId
+	}
+	return ""
+}
+
 type ShardBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without channels.
@@ -1219,9 +1255,17 @@ type BackupFile struct {
 	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Hexadecimal.
-	Sha256        string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // The remaining fields are set from format version 4 on.
+	// In a base, identifies the content of an immutable file without a read of it.
+	Fingerprint []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The objects whose concatenation is the file: in a base, those of its own location, and otherwise those of deferred_location.
+	Parts []*BackupPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In a base, the object of the cluster's redundant archive that is the file, which then has no parts.
+	ArchiveObject string `protobuf:"bytes,6,opt,name=archive_object,json=archiveObject,proto3" json:"archive_object,omitempty"`
+	// In a replayed backup, the directory or URL from which the restored nodes fetch the file, which the backup does not hold.
+	DeferredLocation string `protobuf:"bytes,7,opt,name=deferred_location,json=deferredLocation,proto3" json:"deferred_location,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupFile) Reset() {
@@ -1275,18 +1319,102 @@ func (x *BackupFile) GetSha256() string {
 	return ""
 }
 
+func (x *BackupFile) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *BackupFile) GetParts() []*BackupPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *BackupFile) GetArchiveObject() string {
+	if x != nil {
+		return x.ArchiveObject
+	}
+	return ""
+}
+
+func (x *BackupFile) GetDeferredLocation() string {
+	if x != nil {
+		return x.DeferredLocation
+	}
+	return ""
+}
+
+type BackupPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes     int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart) Reset() {
+	*x = BackupPart{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart) ProtoMessage() {}
+
+func (x *BackupPart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
+func (*BackupPart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BackupPart) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupPart) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 var File_meridian_v1_backup_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/backup.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"R\n" +
+	"\x18meridian/v1/backup.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\x9c\x01\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x04step\x18\x02 \x01(\x0e2\x17.meridian.v1.BackupStepR\x04step\"^\n" +
+	"\x04step\x18\x02 \x01(\x0e2\x17.meridian.v1.BackupStepR\x04step\x12\x1f\n" +
+	"\vlists_files\x18\x03 \x01(\bR\n" +
+	"listsFiles\x12'\n" +
+	"\x0fomitted_indexes\x18\x04 \x03(\rR\x0eomittedIndexes\"\x8d\x01\n" +
 	"\vBackupReply\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc5\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12-\n" +
+	"\x05files\x18\x04 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xc5\x02\n" +
 	"\bShardCut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1360,7 +1488,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"ends_chain\x18\n" +
 	" \x01(\bR\tendsChain\x12!\n" +
 	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\x12+\n" +
-	"\x11lacks_credentials\x18\f \x01(\bR\x10lacksCredentials\"\xb0\x03\n" +
+	"\x11lacks_credentials\x18\f \x01(\bR\x10lacksCredentials\"\xd6\x03\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1373,16 +1501,26 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x0fmanifest_sha256\x18\b \x01(\tR\x0emanifestSha256\x120\n" +
 	"\x14ancestor_cluster_ids\x18\t \x03(\tR\x12ancestorClusterIds\x12!\n" +
 	"\fformation_id\x18\n" +
-	" \x01(\tR\vformationId\"e\n" +
+	" \x01(\tR\vformationId\x12$\n" +
+	"\x0eparent_base_id\x18\v \x01(\tR\fparentBaseId\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
-	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +
+	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xfc\x01\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\tR\x06sha256*\xa4\x01\n" +
+	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12-\n" +
+	"\x05parts\x18\x05 \x03(\v2\x17.meridian.v1.BackupPartR\x05parts\x12%\n" +
+	"\x0earchive_object\x18\x06 \x01(\tR\rarchiveObject\x12+\n" +
+	"\x11deferred_location\x18\a \x01(\tR\x10deferredLocation\"?\n" +
+	"\n" +
+	"BackupPart\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes*\xa4\x01\n" +
 	"\n" +
 	"BackupStep\x12\x1b\n" +
 	"\x17BACKUP_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -1412,7 +1550,7 @@ func file_meridian_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_meridian_v1_backup_proto_goTypes = []any{
 	(BackupStep)(0),               // 0: meridian.v1.BackupStep
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
@@ -1432,40 +1570,43 @@ var file_meridian_v1_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil),        // 15: meridian.v1.BackupManifest
 	(*ShardBackup)(nil),           // 16: meridian.v1.ShardBackup
 	(*BackupFile)(nil),            // 17: meridian.v1.BackupFile
-	nil,                           // 18: meridian.v1.RetainLogsRequest.IndexesEntry
-	(*CredentialList)(nil),        // 19: meridian.v1.CredentialList
-	(*Credential)(nil),            // 20: meridian.v1.Credential
+	(*BackupPart)(nil),            // 18: meridian.v1.BackupPart
+	nil,                           // 19: meridian.v1.RetainLogsRequest.IndexesEntry
+	(*CredentialList)(nil),        // 20: meridian.v1.CredentialList
+	(*Credential)(nil),            // 21: meridian.v1.Credential
 }
 var file_meridian_v1_backup_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.BackupRequest.step:type_name -> meridian.v1.BackupStep
 	3,  // 1: meridian.v1.BackupReply.cut:type_name -> meridian.v1.ShardCut
-	4,  // 2: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
-	10, // 3: meridian.v1.ReadLogRequest.expected_entry:type_name -> meridian.v1.EntryDigest
-	11, // 4: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
-	10, // 5: meridian.v1.ShardLog.last_entry:type_name -> meridian.v1.EntryDigest
-	18, // 6: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
-	9,  // 7: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
-	3,  // 8: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
-	19, // 9: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
-	16, // 10: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
-	20, // 11: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
-	3,  // 12: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
-	17, // 13: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
-	1,  // 14: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
-	5,  // 15: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
-	7,  // 16: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
-	8,  // 17: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
-	12, // 18: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
-	2,  // 19: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
-	6,  // 20: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
-	3,  // 21: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
-	9,  // 22: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
-	13, // 23: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 2: meridian.v1.BackupReply.files:type_name -> meridian.v1.BackupFile
+	4,  // 3: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
+	10, // 4: meridian.v1.ReadLogRequest.expected_entry:type_name -> meridian.v1.EntryDigest
+	11, // 5: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
+	10, // 6: meridian.v1.ShardLog.last_entry:type_name -> meridian.v1.EntryDigest
+	19, // 7: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
+	9,  // 8: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
+	3,  // 9: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
+	20, // 10: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
+	16, // 11: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
+	21, // 12: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
+	3,  // 13: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
+	17, // 14: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
+	18, // 15: meridian.v1.BackupFile.parts:type_name -> meridian.v1.BackupPart
+	1,  // 16: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
+	5,  // 17: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
+	7,  // 18: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
+	8,  // 19: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
+	12, // 20: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
+	2,  // 21: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
+	6,  // 22: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
+	3,  // 23: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
+	9,  // 24: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
+	13, // 25: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_backup_proto_init() }
@@ -1480,7 +1621,7 @@ func file_meridian_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_backup_proto_rawDesc), len(file_meridian_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

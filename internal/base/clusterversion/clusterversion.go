@@ -47,7 +47,7 @@ var table = [released + 1]Formats{
 	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2}, // 6d71639
 	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3}, // 3ff4562
 	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3}, // 1093685
-	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3},
+	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 4},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.
