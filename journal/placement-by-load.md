@@ -56,6 +56,21 @@ would be one more `Action`, planned last, for neighbours on the same nodes.
   Such a move now needs a target below 50%. That was not measured again there. The model of 1,000 nodes then takes 240 steps instead of 60 to stop, with 2 of its moves after step 120.
 - **A search over all nodes for each step of a chain.** A plan for 1,000 busy nodes took 200 ms of a 100 ms tick. It takes 13 ms (`BenchmarkPlanUnderLoad`, on a busy machine).
 
+## A move needs a gain, and a split needs idle cores
+
+On [twelve machines](twelve-machines.md) the planner saw nodes at 65% of their cores, while a tunnel used most of the rest. Four changes follow from that run. They were tested in the model and the replica's tests, and not on those machines.
+
+| Change | Effect |
+|---|---|
+| A node reports the cores that are neither its own nor idle, from the idle time of the processors that it may use | No split for a second core, and no copy for load, without a quarter of the cores idle. A split needs that on every replica's node, since followers execute every entry |
+| A move for the counts needs the same 10% as one for load. A light load has no measured part, so it still evens the counts | In the model, three splits on 12 nodes at 12 to 40% of their cores were followed by 3 copies, and now by none |
+| The tolerance is 15% after 20 s without a change | A fixed threshold lets noise take, sooner or later, each move that is near it. The model of 1,000 nodes made one at step 260, after 190 steps without any |
+| The snapshot for a learner of a healthy group takes a minute, at no less than an eighth of the rate | A rebuild keeps the full rate |
+
+The first rule for copies had no exception. Saturated nodes then kept their replicas beside nodes at 76%, and a cluster that was saturated everywhere stayed uneven, so a source at 90% may still give one away.
+
+The catch-up after a snapshot is not slowed. It uses one core at most, and must outrun a shard that may need most of one. The planner counts a core for each copy instead.
+
 ## Measurements
 
 All are single runs on a quiet 32-core machine, without the checker.

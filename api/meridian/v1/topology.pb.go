@@ -293,10 +293,12 @@ type NodeUsage struct {
 	// For the last second, the node has been caught up, has heard from most of its peers, and has not been much slower than they.
 	MatchesPeers bool `protobuf:"varint,81,opt,name=matches_peers,json=matchesPeers,proto3" json:"matches_peers,omitempty"`
 	// The cores that the process may use, and how many of them it kept busy in the last second or less.
-	CoreCount     uint32  `protobuf:"varint,70,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
-	BusyCores     float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CoreCount uint32  `protobuf:"varint,70,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	BusyCores float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
+	// How many of its other cores were not idle either, because other processes or the hypervisor used them.
+	UnavailableCores float32 `protobuf:"fixed32,72,opt,name=unavailable_cores,json=unavailableCores,proto3" json:"unavailable_cores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -591,6 +593,13 @@ func (x *NodeUsage) GetCoreCount() uint32 {
 func (x *NodeUsage) GetBusyCores() float32 {
 	if x != nil {
 		return x.BusyCores
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetUnavailableCores() float32 {
+	if x != nil {
+		return x.UnavailableCores
 	}
 	return 0
 }
@@ -2913,7 +2922,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xe1\f\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x8e\r\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2958,7 +2967,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"core_count\x18F \x01(\rR\tcoreCount\x12\x1d\n" +
 	"\n" +
-	"busy_cores\x18G \x01(\x02R\tbusyCores\"\x9d\x01\n" +
+	"busy_cores\x18G \x01(\x02R\tbusyCores\x12+\n" +
+	"\x11unavailable_cores\x18H \x01(\x02R\x10unavailableCores\"\x9d\x01\n" +
 	"\tShardLoad\x12!\n" +
 	"\fcommand_rate\x18\x01 \x01(\x02R\vcommandRate\x12\x1b\n" +
 	"\tread_rate\x18\x02 \x01(\x02R\breadRate\x12#\n" +

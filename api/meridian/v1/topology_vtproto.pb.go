@@ -97,6 +97,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.MatchesPeers = m.MatchesPeers
 	r.CoreCount = m.CoreCount
 	r.BusyCores = m.BusyCores
+	r.UnavailableCores = m.UnavailableCores
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1080,6 +1081,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.BusyCores != that.BusyCores {
+		return false
+	}
+	if this.UnavailableCores != that.UnavailableCores {
 		return false
 	}
 	if !this.Slowness.EqualVT(that.Slowness) {
@@ -2610,6 +2614,14 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.UnavailableCores != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UnavailableCores))))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc5
 	}
 	if m.BusyCores != 0 {
 		i -= 4
@@ -5259,6 +5271,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.BusyCores != 0 {
 		n += 6
 	}
+	if m.UnavailableCores != 0 {
+		n += 6
+	}
 	if m.Slowness != nil {
 		l = m.Slowness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7408,6 +7423,17 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.BusyCores = float32(math.Float32frombits(v))
+		case 72:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableCores", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.UnavailableCores = float32(math.Float32frombits(v))
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)

@@ -7,18 +7,27 @@ import (
 	"slices"
 )
 
-// A shard moves from a source to a target only if the target then has less load than the source had, by a margin.
+// A shard moves from a source to a target only if the target then has less load than the source had, by a margin. That is half
+// an idle shard, and the tolerance of the measured load, so a move under load has an expected gain.
 //
-//   - If the target has spare cores and at least two shards fewer, the margin is half an idle shard.
-//   - Otherwise the source must be busy, the shard must not have changed recently, and the margin also has the tolerance.
+//   - Either the target has spare cores and at least two shards fewer.
+//   - Or the source is busy, the target can afford the move, and the shard has not changed recently.
 //
 // Both kinds lower the same loads, so neither undoes the other unless a load changes by more than the tolerance.
 const countMargin = shardLoad / 2
 
-// getLoadLimit returns the load below which a target must stay to take a shard from source for its load.
+// getLoadLimit returns the load below which a target must stay to take a shard from source.
 func getLoadLimit(r role, source *node) float64 {
 	load := r.getLoad(source)
-	return load - countMargin - tolerance*(load-shardLoad*float64(r.getCount(source)))
+	return load - countMargin - r.getTolerance()*(load-shardLoad*float64(r.getCount(source)))
+}
+
+// getTolerance is higher in a settled cluster. Noise would otherwise take, sooner or later, every move that is near the threshold.
+func (p *planner) getTolerance() float64 {
+	if p.IsSettled {
+		return settledTolerance
+	}
+	return tolerance
 }
 
 // getWeight returns what a shard with rate adds to the load of n.
@@ -63,10 +72,9 @@ func (p *planner) moveBestShard(r role, source *node, followsLoad bool) (hasMove
 	sourceLoad, bestLoad := r.getLoad(source), math.Inf(1)
 	for _, g := range r.listMovableShards(source) {
 		rate, mayFollowLoad := r.getRate(g), followsLoad && !g.IsCoolingDown && r.isWorthMoving(g, source)
-		target := r.findTarget(g, source, sourceLoad-countMargin-shardLoad-rate*p.minLoadFactor, func(n *node) bool {
-			load := r.getLoad(n) + getWeight(rate, n)
-			return hasFewerShards(r, n, source) && !n.isBusy(maxCountMoveUtilization) && load < sourceLoad-countMargin ||
-				mayFollowLoad && load < getLoadLimit(r, source)
+		target := r.findTarget(g, source, getLoadLimit(r, source)-shardLoad-rate*p.minLoadFactor, func(n *node) bool {
+			return r.getLoad(n)+getWeight(rate, n) < getLoadLimit(r, source) &&
+				(hasFewerShards(r, n, source) && !n.isBusy(maxCountMoveUtilization) || mayFollowLoad && r.canAffordMove(source, n))
 		})
 		if target == nil {
 			continue
@@ -115,7 +123,7 @@ func (s *chainSearch) moveChain(origin *node) bool {
 		return false
 	}
 	s.steps[origin] = chainStep{}
-	maxLoad := s.getLoad(origin) - countMargin
+	maxLoad := getLoadLimit(s, origin)
 	s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool {
 		return !n.IsHealthy || n.isBusy(maxCountMoveUtilization) || s.getLoad(n) >= maxLoad
 	})

@@ -11,6 +11,8 @@ const (
 	readLoad = 0.3
 	// tolerance is the part of its measured load by which a node may exceed another after a move, before that move is made.
 	tolerance = 0.1
+	// settledTolerance replaces it for the first move of a Cluster that IsSettled.
+	settledTolerance = 0.15
 )
 
 // A node gives up load only from these fractions of its cores on. Below them an imbalance delays no call.
@@ -19,6 +21,10 @@ const (
 	minReplicaMoveUtilization = 0.7
 	// A move costs its target CPU, so one that only evens the counts needs a target below maxCountMoveUtilization.
 	maxCountMoveUtilization = 0.5
+	// minIdleFraction of a node's cores must be idle before it gets a copy, or a split for a second core, because of a load.
+	minIdleFraction = 0.25
+	// From minSaturatedUtilization on, a node gives a replica also to one without idle cores.
+	minSaturatedUtilization = 0.9
 	// maxLightUtilization is the share of the smallest node's cores below which the work of a whole cluster is a light load.
 	maxLightUtilization = 0.4
 	// minBusyRate is the measured load below which a node is busy with something else, such as its heartbeats or an import.
@@ -32,9 +38,6 @@ const (
 	// maxCommandSeconds bounds the time that a command counts for. A shard that takes longer waits for a CPU or a disk,
 	// and so would both of its halves.
 	maxCommandSeconds = 50e-6
-	// A split for a second core needs a leader with minIdleCores and minIdleFraction of its cores unused.
-	minIdleCores    = 0.5
-	minIdleFraction = 0.25
 	// minUtilizationGap is how much less busy another node must be before a shard is split in order to move half of it there.
 	minUtilizationGap = 0.2
 	// While there are fewer shards than nodes to lead them, one with maxLeaderShare times a node's share of the load is split.

@@ -14,6 +14,7 @@ const (
 	// The counts are of a model's steps.
 	copyStepCount     = 3
 	coolDownStepCount = 3
+	settleStepCount   = 20
 	// noise is the largest error of a measured rate.
 	noise = 0.03
 )
@@ -120,7 +121,7 @@ func (m *model) describeCluster() {
 	for index, demand := range m.computeDemands() {
 		m.Nodes[index].BusyCores = min(1, demand) * float64(m.Nodes[index].CoreCount)
 	}
-	m.Groups = nil
+	m.Groups, m.IsSettled = nil, !slices.ContainsFunc(m.shards, func(s *modelShard) bool { return m.step < s.changeStep+settleStepCount })
 	for index, s := range m.shards {
 		g := Group{ID: uint32(index + 1), Leader: s.nodes[0], IsMovable: true, IsInPlace: true, IsCoolingDown: m.step < s.changeStep+coolDownStepCount, Load: m.measureLoad(s)}
 		for _, id := range s.nodes {

@@ -20,6 +20,8 @@ type Cluster struct {
 	LeaderSites []string
 	// IsPaused leaves only the changes that failures, drains and ReplicaCount require.
 	IsPaused bool
+	// IsSettled says that no placement has changed for several times as long as the loads are averaged.
+	IsSettled bool
 	// MaySplit is false while a split is in progress, and when automatic splits are off.
 	MaySplit bool
 	// SplitRate, if not 0, is the Load.SustainedRate from which a shard is split even if it is not busy.
@@ -40,9 +42,9 @@ type Node struct {
 	// CanTakeReplicas says that the node is up, and has space on a disk that works.
 	CanTakeReplicas   bool
 	HasUnwritableDisk bool
-	// CoreCount is 0 if it is unknown. BusyCores is the sustained use of them.
-	CoreCount int
-	BusyCores float64
+	// CoreCount is 0 if it is unknown. BusyCores is the node's sustained use of them, and UnavailableCores that of other processes.
+	CoreCount                   int
+	BusyCores, UnavailableCores float64
 }
 
 // Group is a shard or the topology group.

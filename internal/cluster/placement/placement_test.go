@@ -362,3 +362,39 @@ func TestLightLoadLeavesEvenLeaderCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitsUnderAModerateLoadCauseNoCopy(t *testing.T) {
+	m := newModel(t, listRacks(12, 3), 8, 24, 3)
+	m.uniformRate, m.MaySplit = 600_000, false
+	for range 3 {
+		first := m.shards[0]
+		m.applyDecision(Decision{Action: Split, Group: 1, FirstSlot: (first.firstSlot + first.lastSlot) / 2, Description: "split"})
+	}
+	if m.run(50); m.replicaMoveCount > 0 {
+		t.Fatalf("%d replica moves at the demands %.2f, expected none", m.replicaMoveCount, m.computeDemands())
+	}
+}
+
+func TestNodesWhoseOtherCoresAreUnavailableGetNoSplitAndNoCopy(t *testing.T) {
+	for _, unavailableCores := range []float64{0, 2} {
+		m := newModel(t, listRacks(3, 3), 8, 4, 3)
+		m.uniformRate = 320_000
+		m.Nodes[2].UnavailableCores = 2 * unavailableCores
+		if m.run(20); (m.splitCount == 0) != (unavailableCores > 0) {
+			t.Errorf("%d splits with %.0f unavailable cores on a follower", m.splitCount, 2*unavailableCores)
+		}
+		m = newModel(t, listRacks(6, 3), 4, 12, 3)
+		m.MaySplit = false
+		for _, s := range m.shards {
+			if slices.Contains(s.nodes, 1) {
+				m.hotRates[s.firstSlot] = 40_000
+			}
+		}
+		for index := range m.Nodes[3:] {
+			m.Nodes[3+index].UnavailableCores = 2 * unavailableCores
+		}
+		if m.run(20); (m.replicaMoveCount == 0) != (unavailableCores > 0) {
+			t.Errorf("%d replica moves with %.0f unavailable cores on each idle node", m.replicaMoveCount, 2*unavailableCores)
+		}
+	}
+}

@@ -146,6 +146,13 @@ func (n *node) isBusy(minUtilization float64) bool {
 	return n.getUtilization() >= minUtilization && n.leaderRate >= minBusyRate
 }
 
+// hasIdleCores reports whether the node could run taskCount more tasks, such as a copy or the half of a split, without delaying
+// its calls. Each takes up to a core. It is true if the node's cores are unknown.
+func (n *node) hasIdleCores(taskCount int) bool {
+	coreCount := float64(n.CoreCount)
+	return coreCount-n.BusyCores-n.UnavailableCores >= max(minIdleFraction*coreCount, float64(taskCount)*min(1, minIdleFraction*coreCount))
+}
+
 func (n *node) canLead() bool { return n.IsActive && n.IsHealthy }
 
 // getLeaderRate returns what leading the shard adds to following it.

@@ -5,6 +5,7 @@ import "slices"
 // role is what a node does for a shard, and can pass to another: lead it, or hold a replica.
 type role interface {
 	getName() string
+	getTolerance() float64
 	getCount(n *node) int
 	getLoad(n *node) float64
 	// getRate returns the measured part of the load that g has in this role.
@@ -13,6 +14,8 @@ type role interface {
 	listMovableShards(source *node) []*group
 	// isWorthMoving reports whether source is busy enough to give g up for its load.
 	isWorthMoving(g *group, source *node) bool
+	// canAffordMove reports whether the move itself would delay calls less than the imbalance does.
+	canAffordMove(source, target *node) bool
 	// canMove reports whether target could take g from source.
 	canMove(g *group, source, target *node) bool
 	// listTargets returns the nodes of g for a leader, and otherwise candidates.
@@ -40,6 +43,8 @@ func (leaderRole) listMovableShards(source *node) []*group {
 func (leaderRole) isWorthMoving(_ *group, source *node) bool {
 	return source.isBusy(minLeaderMoveUtilization)
 }
+
+func (leaderRole) canAffordMove(_, _ *node) bool { return true }
 
 func (leaderRole) canMove(g *group, source, target *node) bool {
 	return target != source && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
@@ -87,6 +92,11 @@ func (replicaRole) listMovableShards(source *node) []*group {
 // isWorthMoving refuses a shard with less than half the node's mean load: its copy would cost as much as any, and gain little.
 func (replicaRole) isWorthMoving(g *group, source *node) bool {
 	return source.isBusy(minReplicaMoveUtilization) && 2*g.Load.SustainedRate*float64(len(source.shards)) >= source.sustainedRate
+}
+
+// canAffordMove counts a core for each snapshot and the catch-up that follows it. The calls of a saturated source wait anyway.
+func (replicaRole) canAffordMove(source, target *node) bool {
+	return source.isBusy(minSaturatedUtilization) || target.hasIdleCores(target.incomingCount+1)
 }
 
 func (r replicaRole) canMove(g *group, source, target *node) bool {

@@ -104,14 +104,14 @@ func (g *group) canSplit() bool {
 		})
 }
 
-// findCoreShortage describes why g needs a second core, if it does and its leader has one. Otherwise it returns "".
+// findCoreShortage describes why g needs a second core, if it does and the node of each replica has one. Otherwise it returns "".
 func (g *group) findCoreShortage() string {
-	leader, busyFraction := g.replicas[0].node, g.Load.getBusyFraction()
-	coreCount, minBusyFraction := float64(leader.CoreCount), minSplitBusyFraction
+	busyFraction, minBusyFraction := g.Load.getBusyFraction(), minSplitBusyFraction
 	if _, isHot := g.Load.FindHotSlot(); isHot {
 		minBusyFraction = minHotSplitBusyFraction
 	}
-	if busyFraction < minBusyFraction || coreCount < 2 || coreCount-leader.BusyCores < max(minIdleCores, minIdleFraction*coreCount) {
+	if busyFraction < minBusyFraction || g.replicas[0].node.CoreCount < 2 ||
+		slices.ContainsFunc(g.replicas, func(r replica) bool { return !r.node.hasIdleCores(1) }) {
 		return ""
 	}
 	return fmt.Sprintf("it uses %.0f%% of the one core that a shard can use", 100*busyFraction)
@@ -129,7 +129,7 @@ func findImbalance(r role, g *group, point splitPoint, sources []replica) string
 		}
 		limit := getLoadLimit(r, source)
 		if target := r.findTarget(g, source, limit, func(n *node) bool {
-			return r.getLoad(n)+getWeight(rate, n) < limit && n.getUtilization() <= source.getUtilization()-minUtilizationGap
+			return r.getLoad(n)+getWeight(rate, n) < limit && n.getUtilization() <= source.getUtilization()-minUtilizationGap && n.hasIdleCores(1)
 		}); target != nil {
 			return fmt.Sprintf("node %d uses %.0f%% of its cores, and node %d can take a half of the shard but not the whole", source.ID, 100*source.getUtilization(), target.ID)
 		}

@@ -61,3 +61,20 @@ func TestExportWithAnUnreadableChunkIsReplaced(t *testing.T) {
 		t.Errorf("the snapshot took %v, expected the first upload to time out", elapsed)
 	}
 }
+
+func TestSnapshotOfAMoveIsPacedUnlessAVoterIsDown(t *testing.T) {
+	measureMove := func(isSourceDown bool) time.Duration {
+		c := newTestCluster(t, 1, 4, 3)
+		c.writeValues(100)
+		c.nodes[0].host.tuning.SnapshotBytesPerSecond = 64 << 10
+		if isSourceDown {
+			c.cutPower(c.nodes[2])
+			c.RunUntil(func() bool { return false }, 2*activeTimeout)
+		}
+		c.setPlacement(1, 2, 4)
+		return c.waitUntil("a snapshot is installed", func() bool { return c.nodes[3].host.Status().SnapshotsInstalled > 0 })
+	}
+	if paced, urgent := measureMove(false), measureMove(true); paced < 2*urgent {
+		t.Fatalf("the move took %v, and the rebuild %v; expected the move to take twice as long", paced, urgent)
+	}
+}

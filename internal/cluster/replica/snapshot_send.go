@@ -23,6 +23,10 @@ const (
 	uploadTimeout = 10 * time.Second
 	// logProgressTimeout is how long the first offer of a snapshot waits for a member's next acknowledgement: see postponeOffer.
 	logProgressTimeout = 2 * time.Second
+	// The snapshot of a move that restores no lost replica is spread over pacedUploadTime, at no less than the node's rate divided
+	// by maxUploadSlowdown.
+	pacedUploadTime   = time.Minute
+	maxUploadSlowdown = 8
 )
 
 // upload is a snapshot that a leader owes a member.
@@ -39,6 +43,8 @@ type upload struct {
 	isOffered  bool
 	// acceptsEntries is from the member's last messageDamaged.
 	acceptsEntries bool
+	// isPaced is set at the start of an upload to a learner, if every voter is healthy.
+	isPaced bool
 	// lastRequestTime, a time.Duration, is set by the snapshotServer.
 	lastRequestTime atomic.Int64
 }
@@ -61,7 +67,7 @@ func (g *group) advanceUploads() {
 			g.offerSnapshot(m)
 		case u.transferID == 0 && m.isActive() && g.canStartUpload():
 			h.uploadCount++
-			u.transferID = h.runtime.Random() | 1
+			u.transferID, u.isPaced = h.runtime.Random()|1, g.hasOnlyHealthyVoters() && !slices.Contains(g.configuration.voters, m.id)
 			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
 			g.saveCheckpoint(func() { g.exportSnapshot(m, u) })
 		case u.transferID == 0 && m.appliedIndex > 0 && m.appliedIndex >= g.log.base.index:
@@ -72,6 +78,13 @@ func (g *group) advanceUploads() {
 			g.markChanged()
 		}
 	}
+}
+
+func (g *group) hasOnlyHealthyVoters() bool {
+	return !slices.ContainsFunc(g.configuration.voters, func(id ID) bool {
+		m := g.getMember(id)
+		return id != g.replica && (m == nil || m.isMissing || !m.isActive() || m.isDamaged())
+	})
 }
 
 func (g *group) canStartUpload() bool {
@@ -224,6 +237,8 @@ type export struct {
 	upload      *upload
 	destination platform.NodeID
 	manifest    manifest
+	// nextSendTime is when a paced upload may send its next chunk.
+	nextSendTime time.Duration
 }
 
 func newSnapshotServer(h *Host) *snapshotServer {
@@ -234,7 +249,7 @@ func newSnapshotServer(h *Host) *snapshotServer {
 func (s *snapshotServer) addExport(u *upload, destination platform.NodeID) (manifest, error) {
 	files, err := manifest(nil).appendDirectory(s.host.options.FS, s.host.directories.getExportPath(u.transferID), "")
 	if err == nil {
-		s.exports[u.transferID] = &export{u, destination, files}
+		s.exports[u.transferID] = &export{upload: u, destination: destination, manifest: files}
 	}
 	return files, err
 }
@@ -250,11 +265,23 @@ func (s *snapshotServer) removeExport(transferID uint64) {
 	})
 }
 
+// reserveSendTime returns the delay before the answer to request. A paced upload also counts toward the node's limit.
+func (s *snapshotServer) reserveSendTime(request chunk) time.Duration {
+	now, maxRate := s.host.runtime.MonotonicTime(), s.host.tuning.SnapshotBytesPerSecond
+	reserve := func(nextSendTime *time.Duration, bytesPerSecond int64) time.Duration {
+		delay := max(0, *nextSendTime-now)
+		*nextSendTime = now + delay + time.Duration(request.length*int64(time.Second)/bytesPerSecond)
+		return delay
+	}
+	delay := reserve(&s.nextSendTime, maxRate)
+	if e := s.exports[request.transferID]; e != nil && e.upload.isPaced {
+		delay = max(delay, reserve(&e.nextSendTime, max(maxRate/maxUploadSlowdown, e.manifest.getStreamBytes()/int64(pacedUploadTime/time.Second), 1)))
+	}
+	return delay
+}
+
 func (s *snapshotServer) scheduleChunk(source platform.NodeID, request chunk) {
-	now := s.host.runtime.MonotonicTime()
-	delay := max(0, s.nextSendTime-now)
-	s.nextSendTime = now + delay + time.Duration(request.length*int64(time.Second)/s.host.tuning.SnapshotBytesPerSecond)
-	s.queue.PostAfter(delay, func() {
+	s.queue.PostAfter(s.reserveSendTime(request), func() {
 		s.host.queuedSnapshotBytes.Add(-request.length)
 		e := s.exports[request.transferID]
 		if e == nil || e.destination != source || request.offset > e.manifest.getStreamBytes()-request.length {

@@ -13,6 +13,8 @@ const (
 	// coolDownFraction gives the time for which a shard is measured after a change, before it is moved or split for its load.
 	// It is also the time constant of the shard's busy fraction.
 	coolDownFraction = 0.3
+	// settledFactor gives the time without any change after which the cluster is settled.
+	settledFactor = 2
 )
 
 // loadTracker averages the loads in the nodes' reports. The controller does that, so that a shard's average outlives its leaders.
@@ -22,6 +24,8 @@ type loadTracker struct {
 	shards                                     map[uint32]*shardLoad
 	nodes                                      map[uint32]*nodeLoad
 	tick                                       int64
+	// unsettledCount is the number of further plans without a change before the cluster is settled.
+	settledCount, unsettledCount float64
 }
 
 type shardLoad struct {
@@ -33,13 +37,13 @@ type shardLoad struct {
 	changeCount float64
 }
 
-type nodeLoad struct{ busyCores, sampleCount float64 }
+type nodeLoad struct{ busyCores, unavailableCores, sampleCount float64 }
 
 func newLoadTracker(tuning Tuning) *loadTracker {
 	settleCount := float64(tuning.countTicks(tuning.SettleTime))
 	return &loadTracker{
 		recentCount: recentLoadFraction * settleCount, sustainedCount: sustainedLoadFraction * settleCount, coolDownCount: coolDownFraction * settleCount,
-		shards: map[uint32]*shardLoad{}, nodes: map[uint32]*nodeLoad{},
+		shards: map[uint32]*shardLoad{}, nodes: map[uint32]*nodeLoad{}, settledCount: settledFactor * settleCount, unsettledCount: settledFactor * settleCount,
 	}
 }
 
@@ -53,7 +57,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 	if t.tick == observer.tick {
 		return
 	}
-	t.tick = observer.tick
+	t.tick, t.unsettledCount = observer.tick, max(0, t.unsettledCount-1)
 	for _, node := range state.Nodes {
 		usage := observer.getReport(node.Id).GetUsage()
 		if usage.GetCoreCount() == 0 {
@@ -66,6 +70,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 		load := t.nodes[node.Id]
 		load.sampleCount++
 		addSample(&load.busyCores, usage.BusyCores, load.sampleCount, t.sustainedCount)
+		addSample(&load.unavailableCores, usage.UnavailableCores, load.sampleCount, t.sustainedCount)
 	}
 	for _, shard := range state.Shards() {
 		if t.shards[shard.Id] == nil {
@@ -103,6 +108,7 @@ func convertSlotLoads(shard *meridianv1.GroupRecord, reported []*meridianv1.Slot
 }
 
 func (t *loadTracker) recordChange(shard uint32) {
+	t.unsettledCount = t.settledCount
 	if load := t.shards[shard]; load != nil {
 		load.changeCount = load.sampleCount
 	}
@@ -116,9 +122,9 @@ func (t *loadTracker) getShardLoad(shard uint32) (_ placement.Load, isCoolingDow
 	return placement.Load{}, true
 }
 
-func (t *loadTracker) getBusyCores(node uint32) float64 {
+func (t *loadTracker) getNodeLoad(node uint32) nodeLoad {
 	if load := t.nodes[node]; load != nil {
-		return load.busyCores
+		return *load
 	}
-	return 0
+	return nodeLoad{}
 }

@@ -74,14 +74,15 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
 		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && len(p.Shards()) < MaxShardCount,
-		SplitRate: float64(p.Policy.GetSplitCommandRate()),
+		SplitRate: float64(p.Policy.GetSplitCommandRate()), IsSettled: p.loads.unsettledCount == 0,
 	}
 	for index, node := range p.Nodes {
-		report := p.observer.getReport(node.Id)
+		report, load := p.observer.getReport(node.Id), p.loads.getNodeLoad(node.Id)
 		cluster.Nodes[index] = placement.Node{
 			ID: node.Id, Rack: node.Location.GetRack(), Site: node.Location.GetSite(), IsActive: p.isActive(node.Id),
 			IsDead: p.observer.isDead(node.Id), IsHealthy: p.observer.isHealthy(node.Id), CanTakeReplicas: p.canTakeReplicas(node),
-			HasUnwritableDisk: isDiskUnwritable(report), CoreCount: int(report.GetUsage().GetCoreCount()), BusyCores: p.loads.getBusyCores(node.Id),
+			HasUnwritableDisk: isDiskUnwritable(report), CoreCount: int(report.GetUsage().GetCoreCount()),
+			BusyCores: load.busyCores, UnavailableCores: load.unavailableCores,
 		}
 	}
 	for index, group := range groups {

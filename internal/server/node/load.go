@@ -26,23 +26,27 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 	}
 }
 
-// cpuMeter measures how many cores the process keeps busy. It is safe for concurrent use.
+// cpuMeter measures how many cores the process keeps busy, and how many more it could get. It is safe for concurrent use.
 type cpuMeter struct {
-	mutex        sync.Mutex
-	startTime    time.Time
-	startCPUTime time.Duration
-	busyCores    float32
+	mutex                       sync.Mutex
+	startTime                   time.Time
+	startCPUTime, startIdleTime time.Duration
+	busyCores, unavailableCores float32
 }
 
 func (m *cpuMeter) measureLoad(report *meridianv1.NodeReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow {
-		cpuTime := readCPUTime()
-		m.busyCores = float32((cpuTime - m.startCPUTime).Seconds() / elapsed.Seconds())
-		m.startTime, m.startCPUTime = time.Now(), cpuTime
+		cpuTime, idleTime := readCPUTime(), readIdleTime()
+		m.busyCores, m.unavailableCores = float32((cpuTime-m.startCPUTime).Seconds()/elapsed.Seconds()), 0
+		if m.startIdleTime > 0 && idleTime >= m.startIdleTime {
+			m.unavailableCores = max(0, float32(coreCount)-m.busyCores-float32((idleTime-m.startIdleTime).Seconds()/elapsed.Seconds()))
+		}
+		m.startTime, m.startCPUTime, m.startIdleTime = time.Now(), cpuTime, idleTime
 	}
-	report.Usage.CoreCount, report.Usage.BusyCores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU())), m.busyCores
+	report.Usage.CoreCount, report.Usage.BusyCores, report.Usage.UnavailableCores = uint32(coreCount), m.busyCores, m.unavailableCores
 }
 
 // readCPUTime returns the CPU time of the process, or 0 if the operating system does not provide it.
