@@ -99,8 +99,8 @@ type archiveProgress struct {
 	redundantPageCount, catalogedPageCount atomic.Uint64
 	// checkedCount is the number of receipts that repairReceipts has checked.
 	checkedCount atomic.Uint64
-	// presentCount, which belongs to Advance, is the number of segments that storeMissingObject has checked.
-	presentCount uint64
+	// presentCount is the number of segments that storeMissingObject has checked.
+	presentCount atomic.Uint64
 	index        indexArchiver
 }
 
@@ -116,7 +116,9 @@ func (l *Log) getFirstLocalPage() uint64 {
 }
 
 // HasDroppedSegments reports whether some records are only in the archive. It is safe on any goroutine.
-func (l *Log) HasDroppedSegments() bool { return l.getFirstLocalPage() > 0 }
+func (l *Log) HasDroppedSegments() bool {
+	return slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.getFirstLocalPage() > 0 })
+}
 
 // UsesArchive reports whether the log has an archive, or has had one. Another replica may then have dropped
 // segments that are local here. It is safe on any goroutine.

@@ -12,6 +12,9 @@ import (
 // unknownPageCount is the inheritedPageCount of a state of an earlier release.
 const unknownPageCount = math.MaxUint64
 
+// targetMarker, which is no redundantPageCount, starts the encoding of a proposal whose target is not the zero value.
+const targetMarker = math.MaxUint64
+
 // ArchiveManifest says which part of a shard's history a replica may lack, and where the archive has it. A missing file beyond
 // it is damage.
 //
@@ -28,6 +31,8 @@ type ArchiveManifest struct {
 	// runs cover the first pages without a gap, with all their indexes and their catalog. A proposal has at most one. The
 	// slice is never changed.
 	runs []*archivedRun
+	// target is the log of a proposal. One that was made before a merge has a target that the merged history lacks.
+	target logID
 }
 
 // HasRuns reports whether m needs cluster version 5.
@@ -62,6 +67,9 @@ func (m ArchiveManifest) acceptsRun(added *archivedRun) bool {
 
 // Append appends the encoding of m to buffer.
 func (m ArchiveManifest) Append(buffer []byte) []byte {
+	if m.target != (logID{}) {
+		buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, targetMarker), m.target.generation), m.target.number)
+	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, m.redundantPageCount), m.inheritedPageCount)
 	for _, listed := range m.runs {
 		buffer = listed.appendTo(buffer)
@@ -71,7 +79,11 @@ func (m ArchiveManifest) Append(buffer []byte) []byte {
 
 // ReadArchiveManifest reads what Append wrote, up to the end of reader.
 func ReadArchiveManifest(reader *codec.Reader) ArchiveManifest {
-	m := ArchiveManifest{redundantPageCount: reader.Uint(), inheritedPageCount: reader.Uint()}
+	m := ArchiveManifest{redundantPageCount: reader.Uint()}
+	if m.redundantPageCount == targetMarker {
+		m.target, m.redundantPageCount = logID{reader.Uint(), reader.Uint()}, reader.Uint()
+	}
+	m.inheritedPageCount = reader.Uint()
 	for reader.Len() > 0 {
 		m.runs = append(m.runs, readArchivedRun(reader))
 	}
@@ -80,7 +92,8 @@ func ReadArchiveManifest(reader *codec.Reader) ArchiveManifest {
 
 // WithoutInheritedLimit returns the proposal m without its claim that some replica has the old segments.
 func (m ArchiveManifest) WithoutInheritedLimit() ArchiveManifest {
-	return ArchiveManifest{m.redundantPageCount, unknownPageCount, m.runs}
+	m.inheritedPageCount = unknownPageCount
+	return m
 }
 
 // getDroppablePageCount returns the number of pages that need no local file.
@@ -101,11 +114,22 @@ func (m ArchiveManifest) merge(proposal ArchiveManifest, pageCount uint64) Archi
 
 // MayProposeArchiveManifest reports whether ProposeArchiveManifest can have a proposal, now or later.
 func (l *Log) MayProposeArchiveManifest() bool {
-	return l.isArchiveRedundant() || l.inheritedPageCount != unknownPageCount
+	return l.isArchiveRedundant() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.inheritedPageCount != unknownPageCount })
 }
 
-// ProposeArchiveManifest returns what this replica knows, and reports whether the manifest lacks it.
+// ProposeArchiveManifest returns what this replica knows, and reports whether the manifest lacks it. The log and its
+// predecessors take turns.
 func (l *Log) ProposeArchiveManifest() (proposal ArchiveManifest, isNew bool) {
+	logs, last := l.listLogs(), &l.ancestry.lastProposer
+	for step := 0; !isNew && step < len(logs); step++ {
+		*last = (*last + 1) % len(logs)
+		proposal, isNew = logs[*last].proposeOwnManifest()
+		proposal.target = logs[*last].ancestry.id
+	}
+	return proposal, isNew
+}
+
+func (l *Log) proposeOwnManifest() (proposal ArchiveManifest, isNew bool) {
 	proposal.inheritedPageCount = l.inheritedPageCount
 	if l.isArchiveRedundant() {
 		// Replicas delete at different times, so what one still has says nothing about the others.
@@ -124,6 +148,11 @@ func (l *Log) ProposeArchiveManifest() (proposal ArchiveManifest, isNew bool) {
 // result. It returns true if the deletions of runs or of several segments now wait for a state with that result. A single
 // segment is left to the next periodic checkpoint, or each segment would cost a checkpoint on all replicas at once.
 func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
+	target := l.findLog(proposal.target)
+	return target != nil && target.mergeOwnManifest(proposal)
+}
+
+func (l *Log) mergeOwnManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
 	previous := l.getArchiveManifest()
 	merged := previous.merge(proposal, l.tail.pageNumber)
 	l.setArchiveManifest(merged)
@@ -157,7 +186,7 @@ func (l *Log) getDroppableCount(redundantPageCount uint64) uint64 {
 		return 0
 	}
 	sealedCount := l.confirmedSegmentCount.Load()
-	return min(redundantPageCount/l.segments.pagesPerSegment, l.indexedSegmentCount.Load(), sealedCount-min(sealedCount, l.archive.LocalSegmentCount))
+	return min(redundantPageCount/l.segments.pagesPerSegment, l.indexedSegmentCount.Load(), sealedCount-min(sealedCount, l.getLocalSegmentCount()))
 }
 
 // checkDroppedSegments returns platform.ErrCorrupt if the log lacks more than its manifest allows. It is safe on any goroutine.

@@ -57,7 +57,7 @@ func TestScrubAndExportFindDamageInEveryFile(t *testing.T) {
 		path := "history/" + name
 		for description, damage := range map[string]func() error{
 			"missing":     func() error { return disk.Files().Remove(path) },
-			"empty":       func() error { return directory{disk.Files(), ""}.writeFile(path, strings.NewReader("")) },
+			"empty":       func() error { return directory{fs: disk.Files()}.writeFile(path, strings.NewReader("")) },
 			"flipped bit": func() error { return disk.FlipBit(path, 20) },
 		} {
 			requireNoError(t, errors.Join(vfs.Copy(disk.Files(), path, "intact"), damage()))

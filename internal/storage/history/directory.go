@@ -23,6 +23,8 @@ const (
 	partialSuffix = ".partial"
 	// dropMarkerSuffix marks an empty file of the third release, whose number is how many segments the log took for deleted.
 	dropMarkerSuffix = ".dropped"
+	// prefixSeparator ends the prefix of a predecessor's files, and is in no other name.
+	prefixSeparator = "-"
 )
 
 func makeFileName(number uint64, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
@@ -43,20 +45,22 @@ func parseFileName(name string) (number uint64, suffix string) {
 	return number, name[len(digits):]
 }
 
-// directory is the directory of one log.
+// directory is the files of one log: those in path whose names have prefix. Its methods take and return names without that.
 type directory struct {
-	fs   vfs.FS
-	path string
+	fs           vfs.FS
+	path, prefix string
 }
 
-func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+func (d directory) withPrefix(prefix string) directory { return directory{d.fs, d.path, prefix} }
+
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, d.prefix+name) }
 
 // create makes the directory, if it does not exist, and syncs its parent.
 func (d directory) create() error {
 	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
 		return err
 	}
-	return directory{d.fs, d.fs.PathDir(d.path)}.sync()
+	return directory{fs: d.fs, path: d.fs.PathDir(d.path)}.sync()
 }
 
 func (d directory) sync() error {
@@ -67,11 +71,42 @@ func (d directory) sync() error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// listNames returns the names of the files in ascending order.
-func (d directory) listNames() ([]string, error) {
+// listNamesByPrefix returns the result of groupNames for the files of all logs in d.path.
+func (d directory) listNamesByPrefix() (map[string][]string, error) {
 	names, err := d.fs.List(d.path)
-	slices.Sort(names)
+	return groupNames(names), err
+}
+
+// listNamesIfPresent is listNamesByPrefix for a copy of an export, which has no directory if it has no files.
+func (d directory) listNamesIfPresent() (map[string][]string, error) {
+	names, err := d.listNamesByPrefix()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	return names, err
+}
+
+// groupNames returns, for each prefix, the rest of its names in ascending order.
+func groupNames(names []string) map[string][]string {
+	groups := map[string][]string{}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		prefixBytes := strings.LastIndex(name, prefixSeparator) + 1
+		groups[name[:prefixBytes]] = append(groups[name[:prefixBytes]], name[prefixBytes:])
+	}
+	return groups
+}
+
+// linkFile gives the file with name the same name in output.
+func (d directory) linkFile(name string, output directory) error {
+	err := vfs.LinkOrCopy(d.fs, d.getPath(name), output.getPath(name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A link also fails if the directory of its target is missing.
+	if _, statError := d.fs.Stat(d.getPath(name)); errors.Is(statError, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	}
+	return err
 }
 
 // openFile opens a file that must exist.

@@ -30,7 +30,7 @@ func (l *Log) CopyOpenSegment(encodedState []byte, path string) (*SegmentCopy, e
 		return nil, nil
 	}
 	err = l.readSegment(segment, 0, func(source io.Reader) error {
-		return directory{fs, fs.PathDir(path)}.writeFile(fs.PathBase(path), source)
+		return directory{fs: fs, path: fs.PathDir(path)}.writeFile(fs.PathBase(path), source)
 	})
 	if err != nil {
 		return nil, err

@@ -36,12 +36,17 @@ func (s *state) listFiles(counts archiveCounts) (files []storedFile) {
 	return files
 }
 
-// HasDroppedSegments reports whether the log with the file names has segments that are only in the archive. The oldest is dropped first.
+// HasDroppedSegments reports whether the history with the file names has segments that are only in the archive. The oldest is dropped first.
 func HasDroppedSegments(names []string) bool {
-	return !slices.Contains(names, makeSegmentName(0)) && slices.ContainsFunc(names, func(name string) bool {
-		_, suffix := parseFileName(name)
-		return suffix == segmentSuffix || suffix == receiptSuffix
-	})
+	for _, own := range groupNames(names) {
+		if !slices.Contains(own, makeSegmentName(0)) && slices.ContainsFunc(own, func(name string) bool {
+			_, suffix := parseFileName(name)
+			return suffix == segmentSuffix || suffix == receiptSuffix
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // getMaxDroppedCount returns the number of segments that the state may lack. Until a state of an earlier release has a

@@ -57,7 +57,11 @@ func (a *indexArchiver) isAppending() bool {
 }
 
 // SetLeader says whether this replica starts the work that one replica does for all. It is safe on any goroutine.
-func (l *Log) SetLeader(isLeader bool) { l.archiveProgress.index.isLeader.Store(isLeader) }
+func (l *Log) SetLeader(isLeader bool) {
+	for _, listed := range l.listLogs() {
+		listed.archiveProgress.index.isLeader.Store(isLeader)
+	}
+}
 
 // advanceIndex does one step of each job, and reports whether there was one.
 func (l *Log) advanceIndex() (hasAdvanced bool, err error) {
@@ -105,7 +109,7 @@ func (l *Log) removeIndexJobs(isRemoved func(*indexJob) bool) {
 func (l *Log) startIndexAppend(manifest ArchiveManifest) {
 	archiver, pagesPerSegment := &l.archiveProgress.index, l.segments.pagesPerSegment
 	firstPage, endSegment := manifest.getCatalogedPageCount(), min(l.archiveProgress.archivedCount.Load(), l.indexedSegmentCount.Load())
-	minSegmentCount := max(1, l.archive.LocalSegmentCount/archivedRunsPerWindow)
+	minSegmentCount := max(1, l.getLocalSegmentCount()/archivedRunsPerWindow)
 	if slices.Contains(manifest.runs, archiver.damaged) && endSegment*pagesPerSegment > firstPage {
 		firstPage = archiver.damaged.firstAddress.getPageNumber()
 	} else if !archiver.isLeader.Load() || endSegment < firstPage/pagesPerSegment+minSegmentCount {

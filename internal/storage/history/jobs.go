@@ -100,13 +100,15 @@ func (l *Log) finishTask() {
 // Close waits for the background work, abandons the merges, releases the files and calls done on any
 // goroutine. It does not sync. Views that are still open may fail afterwards.
 func (l *Log) Close(done func()) {
-	l.isClosed.Store(true)
+	for _, listed := range l.listLogs() {
+		listed.isClosed.Store(true)
+	}
 	l.startTask(func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.onClosed = func() {
 			l.releaseFiles()
-			done()
+			l.closePredecessors(done)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -77,8 +76,8 @@ type lister struct {
 	err               error
 }
 
-// List returns the newest committed records of selection.
-func (v *View) List(selection Selection) (Listing, error) {
+// listOwnRecords is List without the predecessors.
+func (v *View) listOwnRecords(selection Selection) (Listing, error) {
 	bound, err := v.findAddressBound(selection.Before.Timestamp)
 	if err != nil {
 		return Listing{}, v.log.reportReadError(err)
@@ -100,7 +99,7 @@ func (v *View) List(selection Selection) (Listing, error) {
 		state.examinePending()
 		err = state.err
 	}
-	if selection.MayEndEarly && len(selection.Keys) == 0 && errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrArchiveReadNeeded) && state.endAtArchive(firstLocalPage) {
+	if selection.mayEndAt(err) && state.endAtArchive(firstLocalPage) {
 		err = nil
 	}
 	if entries := state.listing.Entries; len(entries) == state.Limit {

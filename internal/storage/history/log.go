@@ -41,6 +41,7 @@ const maxSpareBufferCount = 16
 type Log struct {
 	// id is unique among the logs that have used cache.
 	id               uint64
+	ancestry         ancestry
 	runtime          platform.Runtime
 	directory        directory
 	cache            *Cache
@@ -113,7 +114,7 @@ type Log struct {
 
 // Append adds a copy of record, whose timestamp is not negative.
 func (l *Log) Append(record *meridianv1.TransactionRecord) {
-	l.body = AppendBody(l.body[:0], record)
+	l.body, l.ancestry.minTimestamp = AppendBody(l.body[:0], record), min(l.ancestry.minTimestamp, record.Timestamp)
 	l.appendedHash = digest.HashBytes(l.appendedHash+digest.HashPair(uint64(record.Timestamp), record.TransactionId), l.body)
 	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
 	if len(body) >= minCompressedBytes {
@@ -202,7 +203,9 @@ func (l *Log) freezeMemtable() {
 	frozen := l.memtable
 	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
 	l.freezePostingCount, l.freezePageNumber = l.memtableCapacity, l.getFreezePageNumber(l.tail.pageNumber)
-	if l.memtable = l.cache.memtables.take(); l.memtable == nil {
+	if l.ancestry.successor != nil {
+		l.memtable = new(memtable)
+	} else if l.memtable = l.cache.memtables.take(); l.memtable == nil {
 		l.memtable = newMemtableLike(frozen)
 	}
 	l.updateVersion(func(next *version) { next.memtables = append(next.memtables, l.memtable) })

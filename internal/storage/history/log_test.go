@@ -360,7 +360,7 @@ func TestDamagedFilesAreReportedAsCorrupt(t *testing.T) {
 		"missing segment": func() error { return disk.Files().Remove(segmentPath) },
 		"missing run":     func() error { return disk.Files().Remove(runPath) },
 		"wrong segment":   func() error { return vfs.Copy(disk.Files(), "history/"+makeSegmentName(1), segmentPath) },
-		"empty segment":   func() error { return directory{disk.Files(), ""}.writeFile(segmentPath, strings.NewReader("")) },
+		"empty segment":   func() error { return directory{fs: disk.Files()}.writeFile(segmentPath, strings.NewReader("")) },
 	} {
 		disk.RestoreImage(image)
 		requireNoError(t, damage())

@@ -65,25 +65,51 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 			return nil, err
 		}
 	}
-	l = newLog(options, opened)
-	if err := l.restoreState(opened); err != nil {
-		l.isClosed.Store(true)
-		l.releaseFiles()
+	l = newLog(options, opened, ancestry{id: logID{generation: opened.generation}})
+	if err := l.restoreHistory(options, opened); err != nil {
+		for _, failed := range l.listLogs() {
+			failed.isClosed.Store(true)
+			failed.releaseFiles()
+		}
 		return nil, err
 	}
+	l.startBackgroundWork(opened)
+	for _, listed := range l.ancestry.predecessors {
+		listed.log.writeLastRun()
+		listed.log.startBackgroundWork(listed.opened.state)
+	}
+	return l, nil
+}
+
+func (l *Log) restoreHistory(options Options, opened state) error {
+	if err := l.directory.create(); err != nil {
+		return err
+	}
+	names, err := l.directory.listNamesByPrefix()
+	if err != nil {
+		return err
+	}
+	if err := l.restoreState(opened, names[l.directory.prefix]); err != nil {
+		return err
+	}
+	return l.restorePredecessors(options, opened, names)
+}
+
+func (l *Log) startBackgroundWork(opened state) {
+	l.mutex.Lock()
 	l.noteConfirmedState(opened)
+	l.mutex.Unlock()
 	l.startMerges()
 	l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 	if l.archive != nil {
 		l.archive.logs.Store(l, nil)
 	}
-	return l, nil
 }
 
 // upgradeState moves the last complete page from its segment into opened.heldPage.
 func upgradeState(options Options, opened *state) error {
 	name := makeSegmentName(opened.getSealedCount())
-	file, err := directory{options.FS, options.Directory}.openFile(name)
+	file, err := directory{fs: options.FS, path: options.Directory}.openFile(name)
 	if err != nil {
 		return err
 	}
@@ -101,10 +127,12 @@ func upgradeState(options Options, opened *state) error {
 	return options.ReplaceState(opened.encode())
 }
 
-func newLog(options Options, opened state) *Log {
+func newLog(options Options, opened state, origin ancestry) *Log {
+	origin.minTimestamp = opened.minTimestamp
 	l := &Log{
+		ancestry:          origin,
 		runtime:           options.Runtime,
-		directory:         directory{options.FS, options.Directory},
+		directory:         directory{options.FS, options.Directory, origin.id.getFilePrefix()},
 		cache:             options.Cache,
 		maintenance:       options.Maintenance,
 		archive:           options.Archive,
@@ -128,7 +156,12 @@ func newLog(options Options, opened state) *Log {
 	}
 	// Logs with equal load would otherwise write all their runs at the same times.
 	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
-	l.recentRequests.allocateGenerations(max(filterWordBytes, l.getBucketCount()))
+	recentFilterBytes := max(filterWordBytes, l.getBucketCount())
+	if origin.successor != nil {
+		// A predecessor checks no request itself, and buffers only its held page and its open page.
+		recentFilterBytes, l.bufferPageCount = filterWordBytes, 2
+	}
+	l.recentRequests.allocateGenerations(recentFilterBytes)
 	l.segments.pagesPerSegment, l.segments.openFile = opened.pagesPerSegment, l.openSegmentFile
 	l.freezePageNumber = l.getFreezePageNumber(0)
 	l.writer = segmentWriter{directory: l.directory, pagesPerSegment: opened.pagesPerSegment}
@@ -144,11 +177,9 @@ func newLog(options Options, opened state) *Log {
 	return l
 }
 
-func (l *Log) restoreState(opened state) error {
-	if err := l.directory.create(); err != nil {
-		return err
-	}
-	if err := l.deleteUnlistedFiles(opened); err != nil || opened.sequence == 0 {
+// restoreState takes the sorted names of the log's files.
+func (l *Log) restoreState(opened state, names []string) error {
+	if err := l.deleteUnlistedFiles(opened, names); err != nil || opened.sequence == 0 {
 		return err
 	}
 	if err := l.tail.restoreOpenPage(opened.openPage); err != nil {
@@ -168,6 +199,9 @@ func (l *Log) restoreState(opened state) error {
 		l.lastRunNumber.Store(max(l.lastRunNumber.Load(), number))
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
+	if l.ancestry.successor != nil && indexedAddress == l.tail.getEndAddress() {
+		return nil
+	}
 	l.freezePageNumber = l.getFreezePageNumber(indexedAddress.getPageNumber())
 	l.freezesAtSync = indexedAddress.getPageNumber() < l.getFirstLocalPage()
 	return l.rebuildMemtable(indexedAddress)
@@ -175,11 +209,7 @@ func (l *Log) restoreState(opened state) error {
 
 // deleteUnlistedFiles deletes the files that opened does not use. It checks that no segment is
 // missing, and sets l.archiveProgress and l.inheritedPageCount.
-func (l *Log) deleteUnlistedFiles(opened state) error {
-	names, err := l.directory.listNames()
-	if err != nil {
-		return err
-	}
+func (l *Log) deleteUnlistedFiles(opened state, names []string) error {
 	counts, err := opened.countArchivedSegments(names)
 	if err != nil {
 		return err

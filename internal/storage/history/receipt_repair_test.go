@@ -24,7 +24,7 @@ func TestDamagedReceiptsAreRepairedAfterAnOpen(t *testing.T) {
 		f.start()
 	}
 	emptyReceipt := func(number uint64) error {
-		return directory{disk.Files(), "history"}.writeFile(makeReceiptName(number), strings.NewReader(""))
+		return directory{fs: disk.Files(), path: "history"}.writeFile(makeReceiptName(number), strings.NewReader(""))
 	}
 	restartWith(func() error {
 		return errors.Join(disk.FlipBit("history/"+makeReceiptName(0), 20), disk.FlipBit("history/"+makeReceiptName(1), 0), emptyReceipt(localNumber))

@@ -13,7 +13,10 @@ import (
 // maxLoggedRecordBytes bounds the records of a RequestLookup.
 const maxLoggedRecordBytes = 64 << 10
 
-// RequestLookup is what a log has of one request ID before an address.
+// lookupAddressBits of the encoded end of a RequestLookup hold its address, and the others the low bits of its generation.
+const lookupAddressBits = 48
+
+// RequestLookup is what a log has of one request ID before an address, and in its predecessors.
 //
 // Addresses are equal on all replicas and records never change, so it stays true everywhere. The leader finds it off the apply
 // queue, and logs it before the command. FindRequest then searches only the newest records, with the same result as a full
@@ -22,13 +25,19 @@ type RequestLookup struct {
 	actor      uint64
 	requestID  command.RequestID
 	endAddress recordAddress
+	// generation is that of the log. The log of a later merge has other addresses, and ignores the lookup.
+	generation uint16
 	// entries holds the records, the latest first.
 	entries []Entry
 }
 
 // StartRequestLookup returns the RequestLookup for all records of the view, but without the result of FindRequest.
 func (v *View) StartRequestLookup(actor uint64, requestID command.RequestID) *RequestLookup {
-	return &RequestLookup{actor: actor, requestID: requestID, endAddress: makeAddress(v.pageCount, v.openPage.recordCount)}
+	return v.log.newRequestLookup(actor, requestID, makeAddress(v.pageCount, v.openPage.recordCount))
+}
+
+func (l *Log) newRequestLookup(actor uint64, requestID command.RequestID, endAddress recordAddress) *RequestLookup {
+	return &RequestLookup{actor: actor, requestID: requestID, endAddress: endAddress, generation: uint16(l.ancestry.id.generation)}
 }
 
 // WithRecords completes a result of StartRequestLookup, which may be nil. It returns nil if records are too large to be logged.
@@ -49,7 +58,7 @@ func (r *RequestLookup) WithRecords(records []*meridianv1.TransactionRecord) *Re
 
 // Append appends the encoding of r to buffer.
 func (r *RequestLookup) Append(buffer []byte) []byte {
-	buffer = codec.AppendUint(append(codec.AppendUint(buffer, r.actor), r.requestID[:]...), uint64(r.endAddress))
+	buffer = codec.AppendUint(append(codec.AppendUint(buffer, r.actor), r.requestID[:]...), uint64(r.generation)<<lookupAddressBits|uint64(r.endAddress))
 	for _, entry := range r.entries {
 		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendInt(buffer, entry.Timestamp), entry.TransactionID), entry.Body)
 	}
@@ -69,7 +78,12 @@ func (l *Log) SetRequestLookup(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	l.lookup = loggedLookup{actor: reader.Uint()}
 	copy(l.lookup.requestID[:], reader.Raw(requestIDBytes))
-	for l.lookup.endAddress = recordAddress(reader.Uint()); reader.Len() > 0; {
+	end := reader.Uint()
+	if uint16(end>>lookupAddressBits) != uint16(l.ancestry.id.generation) {
+		l.lookup = loggedLookup{}
+		return reader.Err()
+	}
+	for l.lookup.endAddress = recordAddress(end % (1 << lookupAddressBits)); reader.Len() > 0; {
 		record, err := new(Decoder).Decode(Entry{Position{reader.Int(), reader.Uint()}, reader.Bytes()})
 		if err != nil {
 			return err
@@ -88,15 +102,16 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridian
 		return nil
 	}
 	var known loggedLookup
+	findRecords := (*View).FindRequest
 	if l.lookup.actor == actor && l.lookup.requestID == requestID {
-		if known = l.lookup; l.recentRequests.isNewFrom(key, known.endAddress) {
+		if known, findRecords = l.lookup, (*View).findOwnRequest; l.recentRequests.isNewFrom(key, known.endAddress) {
 			return known.records
 		}
 	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
 	l.requestView.waitsForArchive, l.requestView.minAddress = true, known.endAddress
-	records, err := l.requestView.FindRequest(actor, requestID)
+	records, err := findRecords(&l.requestView, actor, requestID)
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)
@@ -108,6 +123,21 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridian
 // will need more than its newest records to check it. If so, a lookup that is not nil must be logged before it. If not, the
 // caller needs View.FindRequest first. now is the wall time. The method is safe on any goroutine.
 func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64) (lookup *RequestLookup, mayLog bool) {
+	if lookup, mayLog = l.screenOwnRecords(actor, requestID, now); !mayLog || len(l.ancestry.predecessors) == 0 {
+		return lookup, mayLog
+	}
+	key := makeRequestKey(actor, requestID[:])
+	if l.ancestry.maxPredecessorKey < key && key < unorderedRequestBit {
+		return lookup, true
+	}
+	if l.mayPredecessorsHaveRequest(command.AccountSlot(actor), key) {
+		return nil, false
+	}
+	// Another replica has other runs of the predecessors, whose filters may match.
+	return cmp.Or(lookup, l.newRequestLookup(actor, requestID, 0)), true
+}
+
+func (l *Log) screenOwnRecords(actor uint64, requestID command.RequestID, now int64) (lookup *RequestLookup, mayLog bool) {
 	current := l.publishedVersion.Load()
 	if current.getFirstAddress(len(current.runs)) < current.droppableAddress {
 		// Another replica may have dropped a record that is in no run here.
@@ -128,7 +158,7 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 			return nil, false
 		}
 	}
-	return &RequestLookup{actor: actor, requestID: requestID, endAddress: endAddress}, true
+	return l.newRequestLookup(actor, requestID, endAddress), true
 }
 
 // findFirstCandidate returns the start of the oldest run that may have the time-ordered key, or else the end of the runs.

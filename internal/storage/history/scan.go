@@ -2,9 +2,8 @@ package history
 
 import "math"
 
-// FindScanLimit returns a timestamp above after such that the records between the two take about
-// sizeBytes, or math.MaxInt64 if the records that follow after take less.
-func (v *View) FindScanLimit(after int64, sizeBytes int) (int64, error) {
+// findOwnScanLimit is FindScanLimit without the predecessors.
+func (v *View) findOwnScanLimit(after int64, sizeBytes int) (int64, error) {
 	number, err := v.findPageAfter(after)
 	if number += uint64(sizeBytes / pageBytes); err != nil || number >= v.pageCount {
 		return math.MaxInt64, v.log.reportReadError(err)
@@ -15,15 +14,9 @@ func (v *View) FindScanLimit(after int64, sizeBytes int) (int64, error) {
 	return maxTimestamp, v.log.reportReadError(err)
 }
 
-// Scan calls visit, in append order, for each committed record whose timestamp is above after and at
-// most through. The entry's body is valid only during the call. visit returns the errors of a Decoder.
-func (v *View) Scan(after, through int64, visit func(Entry) error) error {
-	return v.ScanUntil(after, &through, visit)
-}
-
-// ScanUntil is Scan with an end that visit may lower.
-func (v *View) ScanUntil(after int64, through *int64, visit func(Entry) error) error {
-	if after >= *through {
+// scanOwnRecords is ScanUntil without the predecessors.
+func (v *View) scanOwnRecords(after int64, through *int64, visit func(Entry) error) error {
+	if after >= *through || v.minTimestamp > *through {
 		return nil
 	}
 	return v.log.reportReadError(v.scanPages(after, through, visit))

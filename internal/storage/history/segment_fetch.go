@@ -27,7 +27,7 @@ func (a *Archive) measureDroppedBytes() (totalBytes uint64) {
 func (l *Log) fetchDroppedFiles() (hasAdvanced bool, err error) {
 	current := l.acquireVersion()
 	defer l.releaseVersion(current)
-	if l.archive.IsRedundant || !l.HasDroppedSegments() && current.firstLocalAddress == 0 {
+	if l.archive.IsRedundant || l.getFirstLocalPage() == 0 && current.firstLocalAddress == 0 {
 		return false, nil
 	}
 	usage, err := l.directory.fs.GetDiskUsage(l.directory.path)

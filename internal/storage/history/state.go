@@ -7,12 +7,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// The first format versions of a state that have heldPage, archiveManifest, and its runs with firstLocalAddress. The last is
-// written only for a manifest with runs.
+// The first format versions of a state that have heldPage, archiveManifest, its runs with firstLocalAddress, and a generation.
+// The last two are written only for a manifest with runs, and after a merge.
 const (
-	heldPageStateVersion = 2
-	manifestStateVersion = 3
-	stateFormatVersion   = 4
+	heldPageStateVersion     = 2
+	manifestStateVersion     = 3
+	archivedRunsStateVersion = 4
+	generationStateVersion   = 5
 )
 
 // state describes a durable prefix of a log. It takes the place of a manifest file: the owner stores it
@@ -34,6 +35,10 @@ type state struct {
 	archiveManifest ArchiveManifest
 	// firstLocalAddress is where the first of runNumbers starts.
 	firstLocalAddress recordAddress
+	// ancestry describes these.
+	generation   uint64
+	minTimestamp int64
+	predecessors []predecessorState
 }
 
 func (s *state) encode() []byte {
@@ -44,8 +49,15 @@ func (s *state) encode() []byte {
 		buffer = codec.AppendUint(buffer, number)
 	}
 	buffer, version := codec.AppendBytes(buffer, s.heldPage), byte(manifestStateVersion)
-	if s.archiveManifest.HasRuns() {
-		buffer, version = codec.AppendUint(buffer, uint64(s.firstLocalAddress)), stateFormatVersion
+	if s.archiveManifest.HasRuns() || s.generation > 0 {
+		buffer, version = codec.AppendUint(buffer, uint64(s.firstLocalAddress)), archivedRunsStateVersion
+	}
+	if s.generation > 0 {
+		buffer, version = codec.AppendInt(codec.AppendUint(buffer, s.generation), s.minTimestamp), generationStateVersion
+		buffer = codec.AppendUint(buffer, uint64(len(s.predecessors)))
+		for _, listed := range s.predecessors {
+			buffer = listed.appendTo(buffer)
+		}
 	}
 	buffer = s.archiveManifest.Append(buffer)
 	sealBlockWithVersion(buffer, 0, version)
@@ -53,7 +65,7 @@ func (s *state) encode() []byte {
 }
 
 func decodeState(encoded []byte) (state, error) {
-	if err := verifyBlockUpToVersion(encoded, 0, stateFormatVersion); err != nil {
+	if err := verifyBlockUpToVersion(encoded, 0, generationStateVersion); err != nil {
 		return state{}, fmt.Errorf("state: %w", err)
 	}
 	reader := codec.NewReader(encoded[sealBytes:])
@@ -64,8 +76,14 @@ func decodeState(encoded []byte) (state, error) {
 	if encoded[sealBytes-1] >= heldPageStateVersion {
 		decoded.heldPage = reader.Bytes()
 	}
-	if encoded[sealBytes-1] >= stateFormatVersion {
+	if encoded[sealBytes-1] >= archivedRunsStateVersion {
 		decoded.firstLocalAddress = recordAddress(reader.Uint())
+	}
+	if encoded[sealBytes-1] >= generationStateVersion {
+		decoded.generation, decoded.minTimestamp = reader.Uint(), reader.Int()
+		for range reader.Count() {
+			decoded.predecessors = append(decoded.predecessors, readPredecessorState(&reader))
+		}
 	}
 	if decoded.archiveManifest.inheritedPageCount = unknownPageCount; encoded[sealBytes-1] >= manifestStateVersion {
 		decoded.archiveManifest = ReadArchiveManifest(&reader)

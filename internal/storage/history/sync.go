@@ -4,12 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // Sync makes all records appended so far durable, without blocking, and then calls done on any goroutine
@@ -25,6 +20,9 @@ func (l *Log) Sync(done func(state []byte, err error)) {
 		openPage:        l.tail.encodeOpenPage(),
 		maxLateness:     l.maxLateness,
 		archiveManifest: l.getArchiveManifest(),
+		generation:      l.ancestry.id.generation,
+		minTimestamp:    l.ancestry.minTimestamp,
+		predecessors:    l.capturePredecessors(),
 	}
 	if synced.endsInsideBlock() {
 		synced.heldPage = l.tail.copyLastCompletePage()
@@ -46,12 +44,20 @@ func (l *Log) Sync(done func(state []byte, err error)) {
 // syncFiles enters the current runs in synced, and syncs them and the open segment. Because jobs run in
 // order, no run has a record that was appended after the call of Sync.
 func (l *Log) syncFiles(synced *state) error {
+	err := errors.Join(l.writer.sync(), l.syncRuns(synced))
+	for index, listed := range l.ancestry.predecessors {
+		err = errors.Join(err, listed.log.syncRuns(&synced.predecessors[index].state))
+	}
+	return errors.Join(err, l.directory.sync())
+}
+
+func (l *Log) syncRuns(synced *state) (err error) {
 	var unsynced []*run
 	l.mutex.Lock()
 	l.sequence++
 	synced.sequence = l.sequence
 	pinned := l.version.acquire()
-	synced.firstLocalAddress = pinned.firstLocalAddress
+	synced.firstLocalAddress, synced.runNumbers = pinned.firstLocalAddress, nil
 	for _, listed := range pinned.runs {
 		if listed.lastSequence == 0 {
 			unsynced = append(unsynced, listed)
@@ -61,11 +67,10 @@ func (l *Log) syncFiles(synced *state) error {
 	}
 	l.mutex.Unlock()
 	defer l.releaseVersion(pinned)
-	err := l.writer.sync()
 	for _, listed := range unsynced {
 		err = errors.Join(err, listed.file.Sync())
 	}
-	return errors.Join(err, l.directory.sync())
+	return err
 }
 
 // Confirm reports that encodedState is in a durable checkpoint, so that no earlier state will be opened
@@ -75,6 +80,13 @@ func (l *Log) Confirm(encodedState []byte) {
 	if l.reportError(err) != nil || l.isClosed.Load() {
 		return
 	}
+	l.confirmState(confirmed)
+	for index, listed := range l.ancestry.predecessors {
+		listed.log.confirmState(confirmed.predecessors[index].state)
+	}
+}
+
+func (l *Log) confirmState(confirmed state) {
 	var unlisted []*run
 	l.mutex.Lock()
 	l.confirmedSequence = max(l.confirmedSequence, confirmed.sequence)
@@ -127,11 +139,15 @@ func (l *Log) Export(encodedState []byte, outputDirectory string) error {
 // ExportForCopying is Export for files that are only read. The open segment is a hard link too, so it goes on
 // growing. Open ignores the pages beyond encodedState.
 func (l *Log) ExportForCopying(encodedState []byte, outputDirectory string) error {
-	return l.exportState(encodedState, outputDirectory, func(segment storedFile, output directory) error { return l.linkFile(segment.getName(), output) })
+	return l.exportState(encodedState, outputDirectory, l.linkSegment)
+}
+
+func (l *Log) linkSegment(segment storedFile, output directory) error {
+	return l.directory.linkFile(segment.getName(), output)
 }
 
 func (l *Log) exportState(encodedState []byte, outputDirectory string, exportOpenSegment func(storedFile, directory) error) error {
-	output := directory{l.directory.fs, outputDirectory}
+	output := directory{fs: l.directory.fs, path: outputDirectory}
 	err := output.create()
 	if err == nil && encodedState != nil {
 		err = l.exportFiles(encodedState, output, exportOpenSegment)
@@ -147,6 +163,16 @@ func (l *Log) exportFiles(encodedState []byte, output directory, exportOpenSegme
 	if err != nil {
 		return err
 	}
+	for index, listed := range l.ancestry.predecessors {
+		closed := listed.log
+		if err := closed.exportOwnFiles(exported.predecessors[index].state, output.withPrefix(closed.directory.prefix), closed.linkSegment); err != nil {
+			return err
+		}
+	}
+	return l.exportOwnFiles(exported, output, exportOpenSegment)
+}
+
+func (l *Log) exportOwnFiles(exported state, output directory, exportOpenSegment func(storedFile, directory) error) (err error) {
 	l.archiveProgress.mutex.Lock()
 	defer l.archiveProgress.mutex.Unlock()
 	if err := l.checkDroppedSegments(); err != nil {
@@ -156,7 +182,7 @@ func (l *Log) exportFiles(encodedState []byte, output directory, exportOpenSegme
 		if file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment {
 			err = exportOpenSegment(file, output)
 		} else {
-			err = l.linkFile(file.getName(), output)
+			err = l.directory.linkFile(file.getName(), output)
 		}
 		if err != nil {
 			return err
@@ -182,16 +208,4 @@ func (l *Log) readSegment(segment storedFile, offset int64, consume func(io.Read
 		return fmt.Errorf("%s: %w", segment.getName(), err)
 	}
 	return consume(io.NewSectionReader(source, offset, sizeBytes-offset))
-}
-
-func (l *Log) linkFile(name string, output directory) error {
-	err := vfs.LinkOrCopy(l.directory.fs, l.directory.getPath(name), output.getPath(name))
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// A link also fails if the directory of its target is missing.
-	if _, statError := l.directory.fs.Stat(l.directory.getPath(name)); errors.Is(statError, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
-	}
-	return err
 }

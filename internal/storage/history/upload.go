@@ -36,7 +36,7 @@ func (r verifiedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func (l *Log) storeMissingObject() (hasAdvanced bool, err error) {
 	progress := &l.archiveProgress
 	counts := progress.getCounts()
-	number := max(progress.presentCount, counts.droppedCount)
+	number := max(progress.presentCount.Load(), counts.droppedCount)
 	if number >= counts.archivedCount {
 		return false, nil
 	}
@@ -46,7 +46,7 @@ func (l *Log) storeMissingObject() (hasAdvanced bool, err error) {
 	}
 	// Damage is reported once, and does not hold back the later segments.
 	if err == nil || errors.Is(err, platform.ErrCorrupt) {
-		progress.presentCount = number + 1
+		progress.presentCount.Store(number + 1)
 	}
 	if err != nil {
 		return false, fmt.Errorf("check the object of %s: %w", makeSegmentName(number), err)

@@ -23,30 +23,25 @@ func (l *Log) VerifyExport(encodedState []byte, outputDirectory string) error {
 
 // VerifyFiles is VerifyExport without a log.
 func VerifyFiles(files vfs.FS, encodedState []byte, outputDirectory string) error {
-	if encodedState == nil {
-		return nil
-	}
-	exported, err := decodeState(encodedState)
-	if err != nil {
-		return err
-	}
-	// The copy of a history without files has no directory.
-	output := directory{files, outputDirectory}
-	names, err := output.listNames()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	counts, err := exported.countArchivedSegments(names)
-	if err != nil {
-		return err
-	}
+	return VerifyFilesExcept(files, encodedState, outputDirectory, func(string) bool { return false })
+}
+
+// VerifyFilesExcept is VerifyFiles, but does not read the files whose ExportedFile.Name isSkipped accepts. They must exist.
+func VerifyFilesExcept(files vfs.FS, encodedState []byte, outputDirectory string, isSkipped func(name string) bool) error {
 	buffer := make([]byte, verifyBufferBytes)
-	for _, file := range exported.listFiles(counts) {
-		if err := exported.verifyFile(output, file, buffer); err != nil {
-			return err
+	return visitExportedLogs(files, encodedState, outputDirectory, func(exported exportedLog) (err error) {
+		for _, file := range exported.listFiles(exported.counts) {
+			if isSkipped(exported.directory.prefix + file.getName()) {
+				_, err = files.Stat(exported.directory.getPath(file.getName()))
+			} else {
+				err = exported.verifyFile(exported.directory, file, buffer)
+			}
+			if err != nil {
+				return classifyFileError(err)
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // ListVerifiers returns, for each file of encodedState, a function that verifies it as VerifyExport does, unless
@@ -60,16 +55,24 @@ func (l *Log) ListVerifiers(encodedState []byte) (verifiers []func(vfs.FS) error
 		return nil, err
 	}
 	buffer := make([]byte, verifyBufferBytes)
+	verifiers = l.listOwnVerifiers(listed, buffer)
+	for index, earlier := range l.ancestry.predecessors {
+		verifiers = append(verifiers, earlier.log.listOwnVerifiers(listed.predecessors[index].state, buffer)...)
+	}
+	return verifiers, nil
+}
+
+func (l *Log) listOwnVerifiers(listed state, buffer []byte) (verifiers []func(vfs.FS) error) {
 	for _, file := range listed.listFiles(l.archiveProgress.getCounts()) {
 		verifiers = append(verifiers, func(files vfs.FS) error {
-			err := listed.verifyFile(directory{files, l.directory.path}, file, buffer)
+			err := listed.verifyFile(directory{files, l.directory.path, l.directory.prefix}, file, buffer)
 			if errors.Is(err, fs.ErrNotExist) && !l.usesFile(file) {
 				return nil
 			}
 			return err
 		})
 	}
-	return verifiers, nil
+	return verifiers
 }
 
 // usesFile reports whether the log is open and has not deleted file. It may block.
@@ -112,11 +115,17 @@ func verifyRun(output directory, number uint64, buffer []byte) error {
 	}
 	defer file.Close()
 	exported := &run{number: number, nodeBytes: nodeBytes, file: file}
-	err = exported.readSummary()
-	nodeCount := exported.getNodeCount()
-	const batchNodeCount = verifyBufferBytes / nodeBytes
+	if err := exported.readSummary(); err != nil {
+		return err
+	}
+	return exported.verifyNodes(buffer)
+}
+
+// verifyNodes reads all nodes, as many at a time as buffer holds.
+func (r *run) verifyNodes(buffer []byte) (err error) {
+	nodeCount, batchNodeCount := r.getNodeCount(), uint32(len(buffer)/r.nodeBytes)
 	for first := uint32(0); err == nil && first < nodeCount; first += batchNodeCount {
-		err = exported.readNodes(buffer[:min(batchNodeCount, nodeCount-first)*nodeBytes], first)
+		err = r.readNodes(buffer[:int(min(batchNodeCount, nodeCount-first))*r.nodeBytes], first)
 	}
 	return err
 }

@@ -17,13 +17,19 @@ type View struct {
 	log     *Log
 	version *version
 	// postings has those of the version's last memtable.
-	postings    postingLists
-	buffers     []*pageBuffer
-	pageCount   uint64
-	openPage    page
-	maxLateness int64
+	postings     postingLists
+	buffers      []*pageBuffer
+	pageCount    uint64
+	openPage     page
+	maxLateness  int64
+	minTimestamp int64
 	// minAddress is where the search of a request ID ends, because the lower addresses are known to lack it.
 	minAddress recordAddress
+	readOptions
+}
+
+// readOptions are the fields of a View that also apply to the predecessors of its log.
+type readOptions struct {
 	// waitsForArchive makes a read repeat while the archive is unavailable.
 	waitsForArchive bool
 	// treatsDamagedObjectAsCorrupt makes a read return platform.ErrCorrupt for errDamagedObject, without a wait.
@@ -71,7 +77,7 @@ func (l *Log) NewView() *View {
 
 func (l *Log) initializeView(view *View) {
 	view.log, view.postings, view.maxLateness = l, l.memtable.postings, l.maxLateness
-	view.pageCount, view.openPage = l.tail.pageNumber, l.tail.openPage
+	view.pageCount, view.openPage, view.minTimestamp = l.tail.pageNumber, l.tail.openPage, l.ancestry.minTimestamp
 	l.mutex.Lock()
 	l.viewCount.Add(1)
 	view.version, view.buffers = l.version.acquire(), l.buffers
@@ -84,8 +90,8 @@ func (v *View) Close() {
 	v.log.releaseVersion(v.version)
 }
 
-// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first.
-func (v *View) FindRequest(actor uint64, requestID command.RequestID) ([]*meridianv1.TransactionRecord, error) {
+// findOwnRequest is FindRequest without the predecessors.
+func (v *View) findOwnRequest(actor uint64, requestID command.RequestID) ([]*meridianv1.TransactionRecord, error) {
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
 	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {

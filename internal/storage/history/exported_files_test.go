@@ -1,0 +1,55 @@
+package history
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestDescribeExportListsEachFileAndItsObject(t *testing.T) {
+	s := newMergedShardSet(t, 600)
+	s.commitTransactions(100)
+	s.drainArchive()
+	exported := s.exportShard(s.shards[0])
+	files, err := s.shards[0].log.DescribeExport(exported.State, exported.Directory)
+	requireNoError(t, err)
+	names, err := s.options.FS.List(exported.Directory)
+	requireNoError(t, err)
+	for _, file := range files {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == file.Name })
+		if isSealed := strings.HasSuffix(file.Name, segmentSuffix) && file.IsImmutable; isSealed != (file.ArchiveObject != "") {
+			t.Errorf("the file %+v, expected an object for exactly the sealed segments", file)
+		} else if isSealed && !bytes.Equal(hashPages(s.store.objects[file.ArchiveObject]), file.Digest) {
+			t.Errorf("the object of %+v has another digest", file)
+		}
+	}
+	if len(names) > 0 || len(files) == 0 {
+		t.Errorf("the files %v are not among the %d described ones", names, len(files))
+	}
+}
+
+func TestVerifyArchiveFindsDamageInEachNeededObject(t *testing.T) {
+	s := newMergedShardSet(t, 600)
+	s.commitTransactions(600)
+	s.drainArchive()
+	s.drainArchive()
+	exported := s.exportShard(s.shards[0])
+	if verifiedBytes, err := VerifyArchive(s.options.FS, exported.State, exported.Directory, s.store); err != nil || verifiedBytes == 0 {
+		t.Fatalf("VerifyArchive returned %d bytes and error %v, expected some and nil", verifiedBytes, err)
+	}
+	var undetected []string
+	for _, name := range slices.Sorted(maps.Keys(s.store.objects)) {
+		s.store.objects[name][100]++
+		if _, err := VerifyArchive(s.options.FS, exported.State, exported.Directory, s.store); err == nil {
+			undetected = append(undetected, name)
+		}
+		s.store.objects[name][100]--
+	}
+	// The history must not need the other objects.
+	for _, name := range undetected {
+		delete(s.store.objects, name)
+	}
+	s.assertShard(s.openShard(&testShard{Export: exported}))
+}
