@@ -46,6 +46,9 @@ type Source struct {
 	Time  time.Duration
 	// Imports belongs to History's log.
 	Imports *ImportCache
+	// Catalog and EnforcedCatalogVersion are the results of shard.Shard.GetCatalog.
+	Catalog                []byte
+	EnforcedCatalogVersion uint64
 	// Fail stops the node.
 	Fail func(error)
 
@@ -95,6 +98,8 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 			reply.entries = append(reply.entries, history.Entry{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)})
 		}
 		return err
+	case operationGetCatalog:
+		return s.getCatalog(reply)
 	case operationScan:
 		return s.scanEntries(request, reply)
 	case operationFindPart:
@@ -140,7 +145,7 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 			return (request.kind == "" || record.Kind == request.kind) && accept(record)
 		},
 	}
-	if request.operation == operationListAccount && request.kind == "" && !request.splitsRecords {
+	if request.operation == operationListAccount && request.kind == "" && request.filter == 0 && !request.splitsRecords {
 		// Every record in the index of an account has something for it.
 		selection.MaxVerbatimBytes = maxUntrimmedBytes
 	}
@@ -169,13 +174,15 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*merid
 	key := request.key
 	switch request.operation {
 	case operationListAccount:
-		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToAccount(record, key) }
+		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool {
+			return trimToAccount(record, key) && hasCredential(record, request.filter)
+		}
 	case operationListBook:
 		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool { return trimToBook(record, command.BookID(key)) }
 	case operationListRelated:
 		return history.IndexRelatedAccount, func(record *meridianv1.TransactionRecord) bool {
 			return request.slots.Contains(command.AccountSlot(record.Actor)) && s.Slots.Contains(command.AccountSlot(record.Actor)) &&
-				trimToAccount(record, record.Actor)
+				trimToAccount(record, record.Actor) && hasCredential(record, request.filter)
 		}
 	case operationListItem:
 		return history.IndexItem, func(record *meridianv1.TransactionRecord) bool { return trimToItem(record, key) }

@@ -96,7 +96,7 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sender := feedSender{feed: f, send: send, lineage: lineage, originalID: s.computeOriginalID(lineage), position: f.position}
+	sender := feedSender{feed: f, send: send, lineage: lineage, originalID: s.computeOriginalID(lineage), position: f.position, credentialID: request.GetCredentialId()}
 	var producer errgroup.Group
 	producer.Go(func() error {
 		defer close(f.queue.batches)

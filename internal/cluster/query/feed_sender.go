@@ -14,6 +14,8 @@ type feedSender struct {
 	lineage    Lineage
 	originalID uint32
 	decoder    history.Decoder
+	// credentialID is that of the request.
+	credentialID uint64
 	// position is that of the last sent batch, or of the request.
 	position history.Position
 }
@@ -44,6 +46,6 @@ func (s *feedSender) sendBatch(encoded encodedBatch) error {
 	if err != nil {
 		return err
 	}
-	s.position = encoded.position
+	s.position, batch.Records = encoded.position, keepCredential(batch.Records, s.credentialID)
 	return s.send(batch)
 }

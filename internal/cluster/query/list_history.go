@@ -17,7 +17,7 @@ func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHisto
 		return err
 	}
 	list := shardRequest{
-		before: history.MaxPosition, minTimestamp: request.MinTimestamp, kind: request.Kind,
+		before: history.MaxPosition, minTimestamp: request.MinTimestamp, kind: request.Kind, filter: request.CredentialId,
 		limit: int(cmp.Or(request.Limit, defaultHistoryPageSize)), isPaged: true,
 	}
 	if request.Before != nil {
@@ -36,7 +36,10 @@ func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHisto
 	}
 	reply, records, err := s.queryRecords(ctx, to, list)
 	if request.Account != 0 {
-		records = slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool { return !trimToAccount(record, request.Account) })
+		records = slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool {
+			// A shard of an earlier release ignores the credential.
+			return !trimToAccount(record, request.Account) || !hasCredential(record, request.CredentialId)
+		})
 	}
 	if err == nil {
 		response.Timestamp, response.History = reply.clock, &meridianv1.HistoryPage{Records: records, Next: exportPosition(reply.next)}
@@ -47,6 +50,15 @@ func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHisto
 	return err
 }
 
+// hasCredential reports whether record passes a filter by credentialID, where 0 selects all.
+func hasCredential(record *meridianv1.TransactionRecord, credentialID uint64) bool {
+	return credentialID == 0 || record.CredentialId == credentialID
+}
+
+func keepCredential(records []*meridianv1.TransactionRecord, credentialID uint64) []*meridianv1.TransactionRecord {
+	return slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool { return !hasCredential(record, credentialID) })
+}
+
 func validateListHistory(request *meridianv1.ListHistory) error {
 	subjects := []uint64{request.GetAccount(), uint64(request.GetCommodity()), request.GetRelatedAccount()}
 	switch {
@@ -55,6 +67,8 @@ func validateListHistory(request *meridianv1.ListHistory) error {
 			request.GetAccount(), request.GetCommodity(), request.GetRelatedAccount())
 	case request.Market != 0 && request.Commodity == 0:
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "list_history.market is %d, which needs commodity", request.Market)
+	case request.CredentialId != 0 && request.Commodity != 0:
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "credential_id needs account or related_account")
 	case request.SplitRecords && request.Account == 0:
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "split_records needs account")
 	case request.Before.GetEffectOffset() != 0 && !request.SplitRecords:
@@ -89,6 +103,7 @@ func (s *Service) listRelated(ctx context.Context, list shardRequest, response *
 	}
 	merged := mergeListings(replies, list.limit)
 	records, err := merged.decodeRecords(nil)
+	records = keepCredential(records, list.filter)
 	response.Timestamp, response.History = merged.clock, &meridianv1.HistoryPage{Records: records, Next: exportPosition(merged.next)}
 	return err
 }

@@ -79,7 +79,7 @@ func appendMessage(buffer []byte, response *meridianv1.Response) []byte {
 	return buffer
 }
 
-// Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
+// Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction, GetProvenance or GetCatalog
 // request. It leaves the response's tag unset.
 func (s *Service) Handle(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
 	response := new(meridianv1.Response)
@@ -95,6 +95,8 @@ func (s *Service) Handle(ctx context.Context, request *meridianv1.Request) *meri
 		err = s.getTransaction(ctx, body.GetTransaction, response)
 	case *meridianv1.Request_GetProvenance:
 		err = s.getProvenance(ctx, body.GetProvenance, response)
+	case *meridianv1.Request_GetCatalog:
+		err = s.getCatalog(ctx, response)
 	default:
 		err = newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the request body %T is not a query", body)
 	}

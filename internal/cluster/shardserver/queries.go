@@ -100,7 +100,9 @@ func (s *Server) runReadyQueries() {
 
 // captureSource returns the shard's present history and clocks. The caller closes its History.
 func (s *Server) captureSource() query.Source {
+	catalog, enforcedCatalogVersion := s.shard.GetCatalog()
 	return query.Source{
+		Catalog: catalog, EnforcedCatalogVersion: enforcedCatalogVersion,
 		Fail: s.fail, Imports: &s.queries.imports, Scans: &s.queries.scans, Time: s.options.Runtime.MonotonicTime(),
 		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),

@@ -28,6 +28,8 @@ const (
 	// TypeSetBookFees uses Order.BookID, Flag (not the default), Payload (an encoded meridianv1.BookFees), Metadata (the note) and,
 	// from EntryVersion4 on, Number (the recipient, which has a leg, or 0).
 	TypeSetBookFees Type = 20
+	// TypePublishCatalog uses Number (the version), Payload (an encoded, sorted meridianv1.Catalog) and Metadata (the note).
+	TypePublishCatalog Type = 30
 
 	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder) and,
 	// from EntryVersion4 on, Number (the shard's clock when it was built).
@@ -91,6 +93,8 @@ var typeDescriptors = [256]typeDescriptor{
 	TypeCloseSession:  {name: "close_session", recordKind: ".close_session"},
 	TypeQuery:         {name: "query", traits: traitReadOnly},
 	TypeSetQuotaShare: {name: "set_quota_share"},
+
+	TypePublishCatalog: {name: "publish_catalog", traits: traitAction, recordKind: ".publish_catalog"},
 }
 
 // IsKnown reports whether this version defines t.

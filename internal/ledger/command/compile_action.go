@@ -43,6 +43,8 @@ func (c *Compiler) compileAction(action *meridianv1.Action) {
 		c.compileSwitch(body.HaltBook.GetHalted(), body.HaltBook.GetNote())
 	case *meridianv1.Action_SetBookFees:
 		c.compileSetBookFees(body.SetBookFees)
+	case *meridianv1.Action_PublishCatalog:
+		c.compilePublishCatalog(body.PublishCatalog)
 	default:
 		c.rejectArgument("body", "is unset")
 	}

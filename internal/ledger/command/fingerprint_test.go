@@ -60,6 +60,8 @@ var storedFingerprints = []struct {
 	{0x7c59aba7b9121bf1, `amend_order {market: 7 commodity: 2 order_id: 3 price: 4 quantity: 5}`},
 	{0xc9dbfe055f69dd8c, `halt_book {market: 7 commodity: 2 halted: true}`},
 	{0x12c6a839003639df, `set_book_fees {market: 7 commodity: 2}`},
+	{0xdc7f10740dd308da, `publish_catalog {note: "n" catalog {version: 2 item_types {type: 3 last_type: 4 transferable: false max_stack: 5 container: true}
+		currencies {currency: 6 transferable: false} escrow_accounts {first: 7 last: 8}}}`},
 }
 
 func TestFingerprintsEqualThoseOfEarlierReleases(t *testing.T) {
@@ -69,6 +71,9 @@ func TestFingerprintsEqualThoseOfEarlierReleases(t *testing.T) {
 		if err := prototext.Unmarshal([]byte(`actor: 1 request_id: "0123456789abcdef" `+stored.action), action); err != nil {
 			t.Errorf("action %d: %v", index, err)
 			continue
+		}
+		if action.GetPublishCatalog() != nil {
+			action.Actor = ReservedAccount
 		}
 		addUsedFields(usedFields, action.ProtoReflect())
 		compiled, refusal := new(Compiler).Compile(&meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}, "")

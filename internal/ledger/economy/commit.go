@@ -65,6 +65,8 @@ func (m *committer) commitActorCommand(actor *leg, outcome *command.BookOutcome)
 		actor.account.modify()
 		actor.account.isFrozen = m.command.Flag
 		m.effects.Add(meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor.accountID).Flag = m.command.Flag
+	case command.TypePublishCatalog:
+		m.commitPublication()
 	case command.TypeHaltBook:
 	default:
 		panicInvariant("command type %d has no commit", m.command.Type)

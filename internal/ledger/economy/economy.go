@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -55,6 +56,8 @@ type Economy struct {
 	entryVersion byte
 	// identifierFloor is below every new epoch and the counter of every new item ID.
 	identifierFloor uint64
+	// rules is nil without a catalog.
+	rules *catalog.Rules
 
 	reader  rows.Reader
 	slots   command.SlotRange

@@ -62,6 +62,9 @@ func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes 
 	e.decidedPlan, v.maxMovedBytes, v.remainingMoveBytes = nil, maxMovedBytes, maxMovedBytes
 	v.begin(c, plan)
 	err := v.checkGuards()
+	if err == nil && e.rules != nil {
+		err = v.checkCatalog()
+	}
 	for _, counter := range v.counters {
 		if err == nil {
 			e.confirmIDs(counter)
@@ -156,7 +159,7 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 		return v.evaluateBookCommand(actor)
 	case command.TypeImport:
 		return v.evaluateImport(actor)
-	case command.TypeHaltBook:
+	case command.TypeHaltBook, command.TypePublishCatalog:
 	default:
 		panicInvariant("command type %d has no evaluation", c.Type)
 	}

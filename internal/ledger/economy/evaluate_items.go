@@ -127,7 +127,7 @@ func (v *evaluator) mergeItems(legIndex, operationIndex int32, operation *comman
 	}
 	row.Quantity, source.isGone = row.Quantity+source.Quantity, true
 	v.addItemStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED, operationIndex, index, source.Quantity).relatedItemID = source.ID
-	return nil
+	return v.checkMergedStack(row)
 }
 
 func (v *evaluator) splitItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {

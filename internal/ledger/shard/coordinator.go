@@ -173,6 +173,9 @@ func (t *transactionProtocol) commitAction(f *fragment, votes [][]byte, timestam
 	if c.Type == command.TypeFreezeAccount || len(c.Operator) > 0 {
 		t.freezes.cancelFrozenOrders(f, timestamp)
 	}
+	if c.Type == command.TypePublishCatalog {
+		t.catalogs.startPublication(f, timestamp)
+	}
 	t.counters.CommittedCount++
 	if len(f.participants) > 0 || f.handedOff {
 		t.counters.CrossShardCount++

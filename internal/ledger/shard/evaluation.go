@@ -49,6 +49,11 @@ func (t *transactionProtocol) checkGuards(f *fragment) (economy.Verdict, *meridi
 		return t.readBudget.evaluateRead(f)
 	case f.command.Type == command.TypeFreezeAccount && t.freezes.blocksUnfreeze(&f.command):
 		return economy.VerdictNo, newUnconfirmedFreezeError(f.command.Actor)
+	case f.command.Type == command.TypePublishCatalog:
+		if refusal := t.catalogs.checkPublication(&f.command); refusal != nil {
+			return economy.VerdictNo, refusal
+		}
+		return t.economy.Evaluate(&f.command, f.plan)
 	case f.command.HasMoveLimit:
 		return t.moveBudget.evaluateLimitedMove(f)
 	case !f.isBarrier():

@@ -17,7 +17,7 @@ import (
 // maxBookCheckCount is the number of books that are checked at a time without a command that waits for them.
 const maxBookCheckCount = 16
 
-// heldResponse is the successful response to a freeze whose jobCancelOrders is running.
+// heldResponse is the successful response to a freeze whose jobCancelOrders is running, or to a publication that is not enforced.
 type heldResponse struct {
 	waiter        Waiter
 	timestamp     int64
@@ -147,8 +147,12 @@ func (m *freezeManager) completeFreezeJob(key freezeJobKey, job *freezeJob) {
 		m.market.MarkChecked(command.BookID(key.subject))
 	}
 	for _, held := range job.responses {
-		response := m.beginResponse(held.timestamp)
-		response.Action = m.beginActionResult(held.transactionID)
-		m.respond(held.waiter, response)
+		m.sendHeldResponse(held)
 	}
+}
+
+func (s *sharedState) sendHeldResponse(held heldResponse) {
+	response := s.beginResponse(held.timestamp)
+	response.Action = s.beginActionResult(held.transactionID)
+	s.respond(held.waiter, response)
 }

@@ -73,6 +73,10 @@ const (
 	messageFenceBatch messageType = 27
 	// messageFenceBatchConfirmed returns those of them that were in force at once. Each of the others gets a messageFenceConfirmed.
 	messageFenceBatchConfirmed messageType = 28
+	// messageCatalog carries an encoded meridianv1.Catalog, whose version is its subject.
+	messageCatalog messageType = 40
+	// messageCatalogConfirmed answers that with the sender's version as its subject, and its slots.
+	messageCatalogConfirmed messageType = 41
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -115,6 +119,8 @@ var messageRoles = [256]messageRole{
 	messageSlotMapRequest:      usesNoFragment,
 	messageFenceBatch:          usesNoFragment,
 	messageFenceBatchConfirmed: usesNoFragment,
+	messageCatalog:             usesNoFragment,
+	messageCatalogConfirmed:    usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -182,6 +188,10 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		s.feeBooks.handleFeeBookRequest(source, &reader)
 	case messageFeeBookReply:
 		s.feeBooks.handleFeeBookReply(&reader)
+	case messageCatalog:
+		s.catalogs.handleCatalog(source, subject, reader.Rest())
+	case messageCatalogConfirmed:
+		s.catalogs.handleConfirmation(source, subject, readSlotRange(&reader))
 	case messageSlotMapVersion:
 		if subject > s.slotMap.Version {
 			s.sendMessage(source, s.beginMessage(messageSlotMapRequest, 0, 0))

@@ -50,6 +50,8 @@ func (s *Shard) MayNeedLoad(account uint64) bool { return s.economy.MayNeedLoad(
 func (s *Shard) PreloadAccount(account uint64) { s.economy.PreloadAccount(account) }
 
 // HasUndecidedVote reports whether a transaction for which the shard voted while its Clock was at most clock is undecided.
-func (s *Shard) HasUndecidedVote(clock int64) bool {
-	return s.fragments.reserved.first != nil && s.fragments.reserved.first.voteClock <= clock
+func (s *Shard) HasUndecidedVote(clock int64) bool { return s.fragments.hasUndecidedVote(clock) }
+
+func (t *fragmentTable) hasUndecidedVote(clock int64) bool {
+	return t.reserved.first != nil && t.reserved.first.voteClock <= clock
 }

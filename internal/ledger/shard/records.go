@@ -34,6 +34,9 @@ func (s *sharedState) beginRecord(c *command.Command, transactionID uint64, time
 func (s *sharedState) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := s.beginRecord(c, transactionID, timestamp)
 	record.Metadata, record.Market, record.Commodity, record.Fingerprint = c.Metadata, c.Order.Market, c.Order.Commodity, c.Fingerprint
+	if s.entryVersion >= command.EntryVersion7 {
+		record.CredentialId = c.CredentialID
+	}
 	if len(c.Operator) > 0 {
 		record.Operator = string(c.Operator)
 	}

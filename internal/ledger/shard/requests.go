@@ -17,6 +17,7 @@ type requestResolver struct {
 	fragments    *fragmentTable
 	peers        *peerMonitor
 	freezes      *freezeManager
+	catalogs     *catalogManager
 }
 
 // answerDuplicate handles an action whose request ID has a result or a pending attempt, and reports
@@ -153,7 +154,7 @@ func (r *requestResolver) storeRejection(c *command.Command, transactionID uint6
 }
 
 func (r *requestResolver) respondWithRecord(waiter Waiter, record *meridianv1.TransactionRecord) {
-	if r.freezes.holdStoredResponse(waiter, record) {
+	if r.freezes.holdStoredResponse(waiter, record) || r.catalogs.holdStoredResponse(waiter, record) {
 		return
 	}
 	response := r.beginResponse(record.Timestamp)

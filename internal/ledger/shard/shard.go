@@ -89,6 +89,7 @@ type Shard struct {
 	fences       fenceManager
 	freezes      freezeManager
 	feeBooks     feeBookIndexer
+	catalogs     catalogManager
 	splits       splitter
 	lookahead    Lookahead
 
@@ -125,9 +126,10 @@ func newShard(config Config) *Shard {
 		sharedState: shared, maxHandoffWaitMs: defaultMaxHandoffWaitMs, fragments: &s.fragments, requests: &s.requests,
 		peers: &s.peers, moveBudget: &s.moveBudget, readBudget: &s.readBudget, reads: &s.reads, books: &s.books,
 		settlements: &s.settlements, sessions: &s.sessions, freezes: &s.freezes, splits: &s.splits, lookahead: &s.lookahead,
+		catalogs: &s.catalogs,
 	}
 	s.fragments = fragmentTable{sharedState: shared, queues: ordering.NewQueues(s.transactions.evaluateFragment)}
-	s.requests = requestResolver{sharedState: shared, transactions: &s.transactions, fragments: &s.fragments, peers: &s.peers, freezes: &s.freezes}
+	s.requests = requestResolver{sharedState: shared, transactions: &s.transactions, fragments: &s.fragments, peers: &s.peers, freezes: &s.freezes, catalogs: &s.catalogs}
 	s.peers = peerMonitor{sharedState: shared, blockedAccounts: map[uint64]command.ShardID{}, fragments: &s.fragments, splits: &s.splits}
 	s.moveBudget = moveBudget{sharedState: shared, fragments: &s.fragments, peers: &s.peers}
 	s.readBudget = readBudget{sharedState: shared, reads: &s.reads, feeBooks: &s.feeBooks}
@@ -140,6 +142,7 @@ func newShard(config Config) *Shard {
 	s.sessions = sessionManager{sharedState: shared, table: newSessionTable(), requests: &s.requests, fences: &s.fences}
 	s.fences = fenceManager{sharedState: shared, fragments: &s.fragments, sessions: &s.sessions}
 	s.freezes = freezeManager{sharedState: shared}
+	s.catalogs = catalogManager{sharedState: shared, fragments: &s.fragments}
 	s.feeBooks = feeBookIndexer{sharedState: shared, nextSlot: command.SlotCount, fragments: &s.fragments, splits: &s.splits}
 	s.splits = splitter{
 		sharedState: shared, fragments: &s.fragments, peers: &s.peers, settlements: &s.settlements, sessions: &s.sessions,
@@ -170,6 +173,7 @@ func Open(config Config) (*Shard, error) {
 	if s.market, err = market.Open(market.Config{Rows: config.Rows, Slots: s.slots}); err != nil {
 		return nil, fmt.Errorf("shard %d: open the market: %w", s.id, err)
 	}
+	s.economy.SetCatalog(s.catalogs.rules)
 	s.SetMemoryLimit(config.MemoryLimitBytes)
 	s.market.SetSlotMap(s.slotMap)
 	if s.splits.split != nil && s.splits.split.Child == s.id {
@@ -273,6 +277,7 @@ func (s *Shard) EndEntry() {
 	s.settlements.continueSettlements()
 	s.fences.completeFences()
 	s.sessions.sendUnsentFences()
+	s.catalogs.confirmCatalog()
 	s.splits.announceShard()
 	s.splits.continueSplit()
 	s.economy.Trim()

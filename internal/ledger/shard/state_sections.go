@@ -54,6 +54,11 @@ var stateSections = []stateSection{
 		append: func(s *Shard, buffer []byte) []byte { return s.sessions.batcher.append(buffer) },
 		read:   func(s *Shard, reader *codec.Reader) { s.sessions.batcher.read(reader) },
 	},
+	{
+		tag:    30,
+		append: func(s *Shard, buffer []byte) []byte { return s.catalogs.append(buffer) },
+		read:   func(s *Shard, reader *codec.Reader) { s.catalogs.read(reader) },
+	},
 }
 
 func (s *Shard) appendSections(buffer []byte) []byte {

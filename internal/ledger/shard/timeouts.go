@@ -8,7 +8,8 @@ import (
 
 // ApplyTick adds elapsedMs of the leader's monotonic time, and acts on what has timed out.
 func (s *Shard) ApplyTick(elapsedMs uint64) {
-	if (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs {
+	isRetryDue := (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs
+	if isRetryDue {
 		s.market.RetryPayables()
 		s.feeBooks.retryFeeBookRequest()
 	}
@@ -26,6 +27,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	s.sessions.checkSessions()
 	s.fences.revokeStalledSessions()
 	s.freezes.checkFreezeJobs()
+	s.catalogs.continuePublication(isRetryDue)
 	s.settlements.startSettlements()
 	s.fragments.trimFreeLists()
 }

@@ -30,6 +30,7 @@ type transactionProtocol struct {
 	settlements *settler
 	sessions    *sessionManager
 	freezes     *freezeManager
+	catalogs    *catalogManager
 	splits      *splitter
 	lookahead   *Lookahead
 

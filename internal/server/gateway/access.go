@@ -74,6 +74,8 @@ func authorizeAction(credential *meridianv1.Credential, action *meridianv1.Actio
 	switch action.GetBody().(type) {
 	case *meridianv1.Action_SetBookFees:
 		return requireRole(credential, meridianv1.Role_ROLE_OPERATOR, "a change of a book's fees")
+	case *meridianv1.Action_PublishCatalog:
+		return requireRole(credential, meridianv1.Role_ROLE_OPERATOR, "a change of the catalog")
 	case *meridianv1.Action_ImportAccount, *meridianv1.Action_FreezeAccount, *meridianv1.Action_HaltBook:
 		return requireRole(credential, meridianv1.Role_ROLE_OPERATOR, "an import, a freeze or a halt")
 	}

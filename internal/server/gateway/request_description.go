@@ -48,7 +48,7 @@ func peekTag(encoded []byte) (tag uint64) {
 func isQuery(request *meridianv1.Request) bool {
 	switch request.Body.(type) {
 	case *meridianv1.Request_ListOrders, *meridianv1.Request_GetItem, *meridianv1.Request_ListHistory,
-		*meridianv1.Request_GetTransaction, *meridianv1.Request_GetProvenance:
+		*meridianv1.Request_GetTransaction, *meridianv1.Request_GetProvenance, *meridianv1.Request_GetCatalog:
 		return true
 	}
 	return false
@@ -76,6 +76,9 @@ func describeRequest(request *meridianv1.Request, encodedBytes int, isDeferred b
 		setMaxResponse(&description, admission.ResponseRecords, int(min(max(body.ListHistory.GetLimit(), defaultRecordCount), command.MaxHistoryPageSize))*recordBytes)
 	case *meridianv1.Request_GetProvenance:
 		description.Class, overheadBytes = routing.ClassBulk, scanOverheadBytes
+	case *meridianv1.Request_GetCatalog:
+		description.Key = command.ReservedAccount
+		setMaxResponse(&description, admission.ResponseRecords, command.MaxCatalogBytes)
 	case *meridianv1.Request_GetItem, *meridianv1.Request_GetTransaction:
 	default:
 		overheadBytes = commandOverheadBytes

@@ -226,7 +226,7 @@ func (s *submission) startRequest(request *meridianv1.Request, description *admi
 	if key := tracing.MakeKey(request.GetAction().GetRequestId()); key != 0 {
 		s.traceStart(key, token, now)
 	}
-	if failure := e.gateway.checkRegionalMarkets(request); failure != nil {
+	if failure := e.gateway.checkClusterVersion(request); failure != nil {
 		e.finishRequest(token, encodeFailure(failure), false)
 	} else if isQuery(request) {
 		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})

@@ -48,7 +48,7 @@ func (d *Decoder) Decode(entry Entry) (*meridianv1.TransactionRecord, error) {
 	record := &d.records.allocate(1)[0]
 	record.Timestamp, record.TransactionId = entry.Timestamp, entry.TransactionID
 	mask := d.reader.Uint()
-	record.Kind = readKind(&d.reader)
+	record.Kind, record.CredentialId = readKindAndCredential(&d.reader)
 	d.readRequest(record, mask)
 	d.readFootprint(record, mask)
 	if mask&hasResult != 0 {
@@ -74,18 +74,23 @@ func (d *Decoder) Decode(entry Entry) (*meridianv1.TransactionRecord, error) {
 func (e Entry) GetKind() string {
 	reader := codec.NewReader(e.Body)
 	reader.Uint()
-	return readKind(&reader)
+	kind, _ := readKindAndCredential(&reader)
+	return kind
 }
 
-func readKind(reader *codec.Reader) string {
-	switch code := int(reader.Byte()); {
+func readKindAndCredential(reader *codec.Reader) (kind string, credentialID uint64) {
+	header := reader.Byte()
+	switch code := int(header & kindCodeMask); {
 	case code == 0:
-		return string(reader.Bytes())
+		kind = string(reader.Bytes())
 	case code <= len(commonKinds):
-		return commonKinds[code-1]
+		kind = commonKinds[code-1]
+	default:
+		reader.Fail()
 	}
-	reader.Fail()
-	return ""
+	var idBytes [8]byte
+	copy(idBytes[:], reader.Raw(getCredentialLength(header)))
+	return kind, binary.LittleEndian.Uint64(idBytes[:])
 }
 
 func (d *Decoder) readRequest(record *meridianv1.TransactionRecord, mask uint64) {

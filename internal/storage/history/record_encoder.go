@@ -12,7 +12,7 @@ import (
 func AppendBody(buffer []byte, record *meridianv1.TransactionRecord) []byte {
 	context := recordContext{transactionID: record.TransactionId, actor: record.Actor, effectAccount: record.Actor}
 	mask := getRecordMask(record)
-	buffer = appendKind(codec.AppendUint(buffer, mask), record.Kind)
+	buffer = appendKindAndCredential(codec.AppendUint(buffer, mask), record.Kind, record.CredentialId)
 	buffer = appendRequest(buffer, record, mask)
 	buffer = context.appendFootprint(buffer, record, mask)
 	if mask&hasResult != 0 {
@@ -62,11 +62,18 @@ func getRecordMask(record *meridianv1.TransactionRecord) uint64 {
 	return mask
 }
 
-func appendKind(buffer []byte, kind string) []byte {
-	if index := slices.Index(commonKinds[:], kind); index >= 0 {
-		return append(buffer, byte(index+1))
+func appendKindAndCredential(buffer []byte, kind string, credentialID uint64) []byte {
+	code := byte(slices.Index(commonKinds[:], kind) + 1)
+	flags := byte(selectBit(credentialID != 0, credentialFlag) | selectBit(credentialID>>(8*credentialBytes) != 0, wideCredentialFlag))
+	if buffer = append(buffer, code|flags); code == 0 {
+		buffer = codec.AppendString(buffer, kind)
 	}
-	return codec.AppendString(append(buffer, 0), kind)
+	return codec.AppendFixed64(buffer, credentialID)[:len(buffer)+getCredentialLength(flags)]
+}
+
+// getCredentialLength returns the number of bytes of the credential ID, given the byte of the kind.
+func getCredentialLength(flags byte) int {
+	return int(selectBit(flags&credentialFlag != 0, credentialBytes) + selectBit(flags&wideCredentialFlag != 0, 1))
 }
 
 func appendRequest(buffer []byte, record *meridianv1.TransactionRecord, mask uint64) []byte {

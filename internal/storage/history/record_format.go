@@ -34,6 +34,16 @@ const (
 	hasBurnedAmounts
 )
 
+// The byte after the mask has the code of the kind, and two flags for the bytes of the credential ID that follow the kind. In the
+// mask, they would lengthen most records by another byte.
+const (
+	kindCodeMask = 63
+	// credentialFlag stands for the low credentialBytes, which hold every ID that a cluster assigns, and wideCredentialFlag for the last.
+	credentialFlag     = 128
+	wideCredentialFlag = 64
+	credentialBytes    = 7
+)
+
 // The bits of an effect's field mask, in the order of the fields.
 const (
 	fieldItemID = 1 << iota
@@ -99,7 +109,7 @@ var impliedFields = [escapedEffectType + 1]uint64{
 }
 
 // commonKinds are stored as their index plus 1. Any other kind is stored as 0 and its text. The list is
-// part of the stored format and may only grow.
+// part of the stored format and may only grow, up to kindCodeMask.
 var commonKinds = [...]string{
 	"loot", "trade", ".place_order", "craft", "consume", ".settlement", ".cancel_orders", ".checkout", "transfer",
 	"kill", "claim", ".return", ".import", ".extend_lease", ".amend_order", ".expiry", ".revocation", "",

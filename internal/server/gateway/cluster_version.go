@@ -5,15 +5,23 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
-// checkRegionalMarkets refuses a request that names a market while a node of an earlier release may execute it. Such a
-// node would ignore the market, and use the global book.
-func (g *Gateway) checkRegionalMarkets(request *meridianv1.Request) *meridianv1.Error {
+// checkClusterVersion refuses a request that a node of an earlier release must not execute. Such a node would
+// ignore a market and use the global book, and cannot decode a publication.
+func (g *Gateway) checkClusterVersion(request *meridianv1.Request) *meridianv1.Error {
 	active := g.options.Runtime.ClusterVersion().Active()
-	if active >= clusterversion.Version6 || !usesRegionalMarkets(request) {
+	var fields string
+	switch {
+	case active >= clusterversion.Version6:
+		return nil
+	case usesRegionalMarkets(request):
+		fields = "market and market_limit"
+	case request.GetGetCatalog() != nil || request.GetAction().GetPublishCatalog() != nil:
+		fields = "publish_catalog and get_catalog"
+	default:
 		return nil
 	}
-	return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "market and market_limit need cluster version %d, and the cluster has version %d: run `meridian finalize-upgrade`",
-		clusterversion.Version6, active)
+	return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "%s need cluster version %d, and the cluster has version %d: run `meridian finalize-upgrade`",
+		fields, clusterversion.Version6, active)
 }
 
 func usesRegionalMarkets(request *meridianv1.Request) bool {
