@@ -10,6 +10,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -219,8 +220,11 @@ func countCodes(stream meridianv1.Ledger_ExchangeClient, responseCount int) map[
 // manualClock is a Runtime whose monotonic time only the test advances.
 type manualClock struct {
 	platform.Runtime
-	time atomic.Int64
+	time    atomic.Int64
+	version clusterversion.Gate
 }
+
+func (c *manualClock) ClusterVersion() *clusterversion.Gate { return &c.version }
 
 func (c *manualClock) MonotonicTime() time.Duration { return time.Duration(c.time.Load()) }
 
