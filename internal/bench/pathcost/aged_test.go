@@ -3,6 +3,7 @@
 package pathcost
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"io/fs"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,6 +39,7 @@ const (
 	agedScale        = 0.02
 	storeReadLatency = 20 * time.Millisecond
 	oldPageCount     = 30
+	startSampleCount = 5
 	// filesSettleTime exceeds the interval between two checkpoints, each of which allows deletions.
 	filesSettleTime = 50 * time.Second
 )
@@ -68,11 +71,37 @@ func BenchmarkAged(b *testing.B) {
 		rssBytes := f.findMaxRSS(b)
 		usage = f.waitUntilFilesSettle(b)
 		pageTimes := f.timeOldPages(b, oldTime)
-		fmt.Printf("%.1f million actions, %d segments: %d files, %.1f MiB of history, RSS %d MiB, restart %v, rebuild %v, "+
+		fmt.Printf("%.1f million actions, %d segments: %d files, %.1f MiB of history, %.1f MiB of filters, %.1f MiB of rows, RSS %d MiB; "+
 			"old page: first %v, median %v, slowest %v; load: %.0f/s, p50 %.1f ms, p99 %.1f ms, worst window %.1f ms\n",
-			f.actionCount/1e6, usage.segmentCount, usage.fileCount, float64(usage.sizeBytes)/(1<<20), rssBytes>>20, f.timeRestart(b), timeCall(f.prepareRebuild(b).run),
-			pageTimes[0], slices.Sorted(slices.Values(pageTimes))[len(pageTimes)/2], slices.Max(pageTimes), report.CommittedPerSecond, report.P50Ms, report.P99Ms, report.WorstWindowP99Ms)
+			f.actionCount/1e6, usage.segmentCount, usage.fileCount, float64(usage.sizeBytes)/(1<<20), float64(usage.filterBytes)/(1<<20), float64(usage.rowBytes)/(1<<20), rssBytes>>20,
+			pageTimes[0], getMedian(pageTimes), slices.Max(pageTimes), report.CommittedPerSecond, report.P50Ms, report.P99Ms, report.WorstWindowP99Ms)
+		fmt.Printf("  restart: %s\n", f.measureStarts(b, f.prepareReadyRestart))
+		fmt.Printf("  rebuild: %s\n", f.measureStarts(b, f.prepareRebuild))
 	}
+}
+
+// measureStarts describes the medians of startSampleCount starts of the last node. Unlike their time, the processor time and
+// the bytes hardly depend on the machine's other load.
+func (f *agedFixture) measureStarts(b *testing.B, prepare func(*testing.B) sample) string {
+	var times, processorTimes []time.Duration
+	var readSizes []int64
+	for range startSampleCount {
+		times = append(times, timeCall(prepare(b).run))
+		node := f.cluster.Nodes()[2]
+		processorTime, err := node.GetCPUTime()
+		requireNoError(b, err)
+		counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID()))
+		requireNoError(b, err)
+		var readBytes int64
+		_, err = fmt.Sscanf(string(counters), "rchar: %d", &readBytes)
+		requireNoError(b, err)
+		processorTimes, readSizes = append(processorTimes, processorTime.Round(time.Millisecond)), append(readSizes, readBytes)
+	}
+	return fmt.Sprintf("%v of %v, %v of processor time, %.1f MiB read", getMedian(times), times, getMedian(processorTimes), float64(getMedian(readSizes))/(1<<20))
+}
+
+func getMedian[Value cmp.Ordered](values []Value) Value {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
 func timeCall(call func()) time.Duration {
@@ -142,19 +171,28 @@ func (f *agedFixture) findMaxRSS(b *testing.B) (rssBytes uint64) {
 	return rssBytes
 }
 
-// historyUsage describes the history files of a node. segmentCount includes the archived segments.
+// historyUsage describes the history files of a node. segmentCount includes the archived segments, and sizeBytes omits the
+// copies of filters.
 type historyUsage struct {
-	fileCount, segmentCount int
-	sizeBytes               int64
+	fileCount, segmentCount          int
+	sizeBytes, filterBytes, rowBytes int64
 }
 
 func (f *agedFixture) measureHistoryFiles() (usage historyUsage) {
 	// A file may be deleted meanwhile.
 	_ = filepath.WalkDir(f.cluster.Nodes()[0].DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || filepath.Base(filepath.Dir(path)) != "history" {
-			return nil //nolint:nilerr // See above.
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
 		}
-		if info, err := entry.Info(); err == nil {
+		switch parent := filepath.Base(filepath.Dir(path)); {
+		case err != nil || parent != "history" && parent != "rows":
+			return nil //nolint:nilerr // See above.
+		case parent == "rows":
+			usage.rowBytes += info.Size()
+		case filepath.Ext(path) == ".filter":
+			usage.filterBytes += info.Size()
+		default:
 			usage.fileCount, usage.sizeBytes = usage.fileCount+1, usage.sizeBytes+info.Size()
 		}
 		if number, isSegment := strings.CutSuffix(entry.Name(), ".segment"); isSegment {
@@ -177,13 +215,13 @@ func (f *agedFixture) waitUntilFilesSettle(b *testing.B) historyUsage {
 	return settled
 }
 
-// timeRestart times a node from its start, after a kill, until its replica votes and has caught up.
-func (f *agedFixture) timeRestart(b *testing.B) time.Duration {
+// prepareReadyRestart times a node from its start, after a kill, until its replica votes and has caught up.
+func (f *agedFixture) prepareReadyRestart(b *testing.B) sample {
 	node, _ := f.killLastNode(b)
-	return timeCall(func() {
+	return sample{run: func() {
 		requireNoError(b, node.Restart())
 		requireNoError(b, node.WaitUntilReady(b.Context()))
-	})
+	}}
 }
 
 // timeOldPages restarts the nodes, which empties their caches, and times a page before oldTime of several accounts.

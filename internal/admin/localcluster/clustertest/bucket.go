@@ -34,7 +34,7 @@ func StartBucket(t testing.TB) string {
 	configPath := filepath.Join(directory, "identities.json")
 	check(os.WriteFile(configPath, []byte(identities), 0o600))
 	arguments := []string{
-		"server", "-dir=" + directory, "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=20",
+		"server", "-dir=" + directory, "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=70",
 		"-s3", "-s3.config=" + configPath, "-s3.port.iceberg=0",
 		"-filer.localSocket=" + filepath.Join(directory, "filer"), "-s3.localSocket=" + filepath.Join(directory, "s3"),
 	}
