@@ -44,11 +44,11 @@ type account struct {
 	id uint64
 	// wallets holds the nonzero balances in currency order.
 	wallets []wallet
-	// items is read through getItems. Imports stay encoded, in about a fifth of the space, until then.
-	items         inventory
-	packedImports []packedImport
-	version       uint64
-	epoch         uint64
+	items   inventory
+	// isQueued and isReused belong to unpackedAccounts.
+	isQueued, isReused bool
+	version            uint64
+	epoch              uint64
 	// session is the last holder of the lease, or zero after a release.
 	session sessionID
 	// freeze is nil unless the account is frozen.
@@ -60,11 +60,6 @@ type account struct {
 	orders        map[uint64]orderReference
 	openCount     int
 	shortfalls    []shortfall
-}
-
-type packedImport struct {
-	firstID uint64
-	columns []byte
 }
 
 // orderReference follows an order for the checks of the account's order index and of ListOrders.
@@ -81,16 +76,12 @@ func (p *partition) getAccount(id uint64) *account {
 		found = &account{id: id}
 		p.accounts[id] = found
 	}
+	p.unpacked.recordUse(found)
 	return found
 }
 
 func (a *account) getItems() *inventory {
-	for _, packed := range a.packedImports {
-		var columns meridianv1.ItemColumns
-		_ = columns.UnmarshalVT(packed.columns) // applyAccountEffects encoded it.
-		a.items.insertColumns(&columns, packed.firstID)
-	}
-	a.packedImports = nil
+	a.items.unpack()
 	return &a.items
 }
 
@@ -167,8 +158,7 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*meridian
 			}
 		case effect.Type == itemsImported:
 			hasItemEffect = hasItemEffect || len(effect.Items.GetTypes()) > 0
-			encoded, _ := effect.Items.MarshalVT() // A message without strings always encodes.
-			a.packedImports = append(a.packedImports, packedImport{effect.ItemId, encoded})
+			a.items.insertColumns(effect.Items, effect.ItemId)
 		case isOrderEffect(effect):
 			a.applyOrderEffect(s, effect)
 			p.checkFrozenOrderEffect(s, a, effect)

@@ -9,6 +9,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,10 @@ type Options struct {
 	CompleteRecords bool
 	// Parallelism is the number of cores to use. 0 means all.
 	Parallelism int
+	// MaxUnpackedCount is the number of accounts whose items are kept in the larger, faster form. 0 means 131,072.
+	MaxUnpackedCount int
+	// TemporaryDirectory receives the final reads, about 1 kB for each account. "" means the system's.
+	TemporaryDirectory string
 	// OnPhase, if set, receives a description of each phase as it starts.
 	OnPhase func(description string)
 }
@@ -76,10 +81,11 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		}
 	}
 	run.startPhase(fmt.Sprintf("Reading the final state of %d accounts", len(run.records.mentions.accounts)))
-	finalReads, err := readFinalState(ctx, options.Client, &run.records.mentions)
+	finalReads, unmapFinalReads, err := readFinalState(ctx, options.Client, &run.records.mentions, options.TemporaryDirectory)
 	if err != nil {
 		return nil, err
 	}
+	defer unmapFinalReads()
 	if err := run.records.addFiles(finalReads); err != nil {
 		return nil, err
 	}
@@ -125,6 +131,7 @@ type verification struct {
 	// skipsOtherAccounts is set if only the accounts that the records mention are replayed.
 	skipsOtherAccounts bool
 	parallelism        int
+	maxUnpackedCount   int
 	startPhase         func(description string)
 	records            *recordSet
 	requests           *requestTable
@@ -137,15 +144,16 @@ func newVerification(options Options, files []recordFile) (*verification, error)
 		return nil, fmt.Errorf("clock error %v or node clock error %v is negative", options.ClockError, options.NodeClockError)
 	}
 	run := &verification{
-		reporter:        &reporter{},
-		clockError:      int64(options.ClockError),
-		completeRecords: options.CompleteRecords,
-		timestampError:  uint64(int128{}.add(int64(clusterTimeError)).add(int64(options.ClockError)).add(int64(options.NodeClockError)).saturate()),
-		getPresentTime:  func() int64 { return never },
-		neverUpgraded:   options.NeverUpgraded,
-		findCredential:  options.FindCredential,
-		parallelism:     options.Parallelism,
-		startPhase:      options.OnPhase,
+		reporter:         &reporter{},
+		clockError:       int64(options.ClockError),
+		completeRecords:  options.CompleteRecords,
+		timestampError:   uint64(int128{}.add(int64(clusterTimeError)).add(int64(options.ClockError)).add(int64(options.NodeClockError)).saturate()),
+		getPresentTime:   func() int64 { return never },
+		neverUpgraded:    options.NeverUpgraded,
+		findCredential:   options.FindCredential,
+		parallelism:      options.Parallelism,
+		startPhase:       options.OnPhase,
+		maxUnpackedCount: cmp.Or(options.MaxUnpackedCount, defaultMaxUnpackedCount),
 	}
 	if run.startPhase == nil {
 		run.startPhase = func(string) {}

@@ -49,30 +49,46 @@ func CompressRecord(output io.Writer, path string) error {
 }
 
 func (f *recordFile) compress(output io.Writer) error {
-	var block, frame []byte
-	writeBlock := func() error {
-		frame = append(append(frame[:0], framePrefix...), 0, 0, 0, 0)
-		if len(block) > 0 {
-			frame = getEncoder().EncodeAll(block, frame)
-		}
-		binary.LittleEndian.PutUint32(frame[len(framePrefix):], uint32(len(frame)-frameHeaderBytes))
-		block = block[:0]
-		_, err := output.Write(frame)
+	writer := blockWriter{output: output}
+	if err := f.visitEvents(func(_ int, encoded []byte, _ *shallowMessage) error { return writer.writeEvent(encoded) }); err != nil {
 		return err
 	}
-	err := f.visitEvents(func(_ int, encoded []byte, _ *shallowMessage) error {
-		if block = append(block, encoded...); len(block) >= blockBytes {
-			return writeBlock()
+	return writer.finish()
+}
+
+// blockWriter writes a compressed record.
+type blockWriter struct {
+	output       io.Writer
+	block, frame []byte
+}
+
+// writeEvent takes an event with its length prefix.
+func (w *blockWriter) writeEvent(encoded []byte) error {
+	if w.block = append(w.block, encoded...); len(w.block) >= blockBytes {
+		return w.writeBlock()
+	}
+	return nil
+}
+
+func (w *blockWriter) writeBlock() error {
+	w.frame = append(append(w.frame[:0], framePrefix...), 0, 0, 0, 0)
+	if len(w.block) > 0 {
+		w.frame = getEncoder().EncodeAll(w.block, w.frame)
+	}
+	binary.LittleEndian.PutUint32(w.frame[len(framePrefix):], uint32(len(w.frame)-frameHeaderBytes))
+	w.block = w.block[:0]
+	_, err := w.output.Write(w.frame)
+	return err
+}
+
+// finish writes the last block and the end of the file.
+func (w *blockWriter) finish() error {
+	if len(w.block) > 0 {
+		if err := w.writeBlock(); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err == nil && len(block) > 0 {
-		err = writeBlock()
 	}
-	if err != nil {
-		return err
-	}
-	return writeBlock()
+	return w.writeBlock()
 }
 
 func isCompressed(data []byte) bool { return bytes.HasPrefix(data, []byte(framePrefix[:2])) }

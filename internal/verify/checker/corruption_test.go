@@ -207,7 +207,7 @@ func TestCheckerCatchesEachCorruption(t *testing.T) {
 			for _, parallelism := range []int{1, 5} {
 				report, err := checker.VerifyEvents(changed.events, changed.history, checker.Options{
 					CompleteRecords: true, ClockError: testCase.clockError, NodeClockError: testCase.nodeClockError,
-					NeverUpgraded: !testCase.mayBeUpgraded, FindCredential: changed.findCredential, Parallelism: parallelism,
+					NeverUpgraded: !testCase.mayBeUpgraded, FindCredential: changed.findCredential, Parallelism: parallelism, MaxUnpackedCount: 1,
 				})
 				requireNoError(t, err)
 				promises := slices.Sorted(maps.Keys(report.CountsByPromise))

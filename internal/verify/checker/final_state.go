@@ -2,9 +2,14 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -13,26 +18,52 @@ import (
 
 const (
 	concurrentReadCount = 512
+	finalReadFileCount  = 16
 	// The largest pages that the API allows.
 	maxItemLimit, maxBookDepth, maxCandleCount = 1000, 100, 240
 )
 
+// finalReadFile records some of the final reads, compressed. It is safe for concurrent use.
+type finalReadFile struct {
+	mutex      sync.Mutex
+	writer     blockWriter
+	lastCallID atomic.Uint64
+}
+
 // readFinalState reads every mentioned account and book, and returns the calls as records. They are
-// then checked like any other reads, so the ledger need not be idle.
-func readFinalState(ctx context.Context, ledger *client.Client, mentioned *mentions) ([]recordFile, error) {
+// then checked like any other reads, so the ledger need not be idle. The records are mapped from deleted files in parentDirectory.
+func readFinalState(ctx context.Context, ledger *client.Client, mentioned *mentions, parentDirectory string) (_ []recordFile, unmapFiles func(), _ error) {
+	directory, err := os.MkdirTemp(parentDirectory, "meridian-final-reads-")
+	if err != nil {
+		return nil, nil, fmt.Errorf("directory for the final reads: %w", err)
+	}
+	defer os.RemoveAll(directory)
+	files, paths := make([]finalReadFile, finalReadFileCount), make([]string, finalReadFileCount)
+	for index := range files {
+		paths[index] = filepath.Join(directory, fmt.Sprintf("final-reads-%d", index))
+		output, err := os.Create(paths[index])
+		if err != nil {
+			return nil, nil, err
+		}
+		defer output.Close() // A lost write leaves the file without its end, which is an error when it is read.
+		files[index].writer.output = output
+	}
 	accounts, commodities := slices.Collect(maps.Keys(mentioned.accounts)), slices.Collect(maps.Keys(mentioned.commodities))
-	files := make([]recordFile, concurrentReadCount)
-	err := runReads(ctx, len(accounts)+len(commodities), func(ctx context.Context, workerIndex, index int) (err error) {
-		file := &files[workerIndex]
-		file.name = "the final reads"
-		if index < len(accounts) {
+	err = runReads(ctx, len(accounts)+len(commodities), func(ctx context.Context, workerIndex, index int) (err error) {
+		if file := &files[workerIndex%len(files)]; index < len(accounts) {
 			err = file.readAccount(ctx, ledger, accounts[index])
 		} else if commodity := uint32(commodities[index-len(accounts)]); commodity != 0 {
 			_, err = file.recordRead(ctx, ledger, client.NewRead(&meridianv1.BookQuery{Commodity: commodity, Depth: maxBookDepth, CandleCount: maxCandleCount}))
 		}
 		return err
 	})
-	return files, err
+	for index := 0; err == nil && index < len(files); index++ {
+		err = files[index].writer.finish()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return mapFiles(paths)
 }
 
 // runReads is runTasks on concurrentReadCount goroutines. It stops at the first error.
@@ -50,7 +81,7 @@ func runReads(ctx context.Context, readCount int, read func(ctx context.Context,
 	return context.Cause(ctx)
 }
 
-func (f *recordFile) readAccount(ctx context.Context, ledger *client.Client, account uint64) error {
+func (f *finalReadFile) readAccount(ctx context.Context, ledger *client.Client, account uint64) error {
 	query := &meridianv1.AccountQuery{Account: account, Wallets: true, Status: true, Orders: true, ItemLimit: maxItemLimit}
 	for account != 0 {
 		result, err := f.recordRead(ctx, ledger, client.NewRead(nil, query))
@@ -66,14 +97,20 @@ func (f *recordFile) readAccount(ctx context.Context, ledger *client.Client, acc
 	return nil
 }
 
-func (f *recordFile) recordRead(ctx context.Context, ledger *client.Client, request *meridianv1.Request) (*meridianv1.ReadResult, error) {
-	callID := uint64(len(f.data))
-	if err := f.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Request: request}); err != nil {
-		return nil, err
-	}
+func (f *finalReadFile) recordRead(ctx context.Context, ledger *client.Client, request *meridianv1.Request) (*meridianv1.ReadResult, error) {
+	callID, invokeTime := f.lastCallID.Add(1), time.Now().UnixNano()
 	response, err := ledger.Call(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("reading the final state {%v}: %w", request.GetRead(), err)
 	}
-	return response.GetRead(), f.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Response: response})
+	var events recordFile
+	if err := errors.Join(
+		events.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: invokeTime, Request: request}),
+		events.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Response: response}),
+	); err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return response.GetRead(), events.visitEvents(func(_ int, encoded []byte, _ *shallowMessage) error { return f.writer.writeEvent(encoded) })
 }

@@ -100,6 +100,7 @@ func (p *historyPrefix) streamImports(timestamp int64, transactionID uint64, con
 		if err := record.UnmarshalVT(p.imports[0].data); err != nil {
 			return err
 		}
+		p.imports[0].data = nil
 		if err := consume([]*meridianv1.TransactionRecord{record}); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type inventory struct {
 	count int
 	// links has one entry for each item that is in a container, sorted by container and then item.
 	links []link
+	// packed, unless it is nil, replaces pages and links. Each method that reads those calls unpack first.
+	packed []byte
 }
 
 type link struct{ container, id uint64 }
@@ -50,7 +52,8 @@ func insertCompactly[Element any](list []Element, index int, element Element) []
 
 // insertColumns adds the items of an import, except those whose ID is present.
 func (v *inventory) insertColumns(columns *meridianv1.ItemColumns, firstID uint64) {
-	if count := len(columns.Types); v.count == 0 && count > 0 {
+	v.unpack()
+	if count := len(columns.GetTypes()); v.count == 0 && count > 0 {
 		v.pages = [][]item{slices.Grow([]item(nil), min(count, maxPageLength))}
 	}
 	visitColumns(columns, firstID, func(imported item) {
@@ -67,6 +70,7 @@ func (v *inventory) insertColumns(columns *meridianv1.ItemColumns, firstID uint6
 
 // search returns the position of the first item whose ID is at least id, or the end of the last page.
 func (v *inventory) search(id uint64) (pageIndex, index int) {
+	v.unpack()
 	pageIndex = sort.Search(len(v.pages)-1, func(index int) bool { return v.pages[index][len(v.pages[index])-1].id >= id })
 	page := v.pages[pageIndex]
 	return pageIndex, sort.Search(len(page), func(index int) bool { return page[index].id >= id })
@@ -85,6 +89,7 @@ func (v *inventory) find(id uint64) *item {
 
 // insert adds an item whose ID is not present.
 func (v *inventory) insert(added item) {
+	v.unpack()
 	v.attach(added.id, added.container)
 	v.insertRow(added)
 }
@@ -134,6 +139,7 @@ func (v *inventory) detach(id, container uint64) {
 
 // getContents returns the links of the items that are directly in container.
 func (v *inventory) getContents(container uint64) []link {
+	v.unpack()
 	start := sort.Search(len(v.links), func(index int) bool { return v.links[index].container >= container })
 	end := start
 	for end < len(v.links) && v.links[end].container == container {

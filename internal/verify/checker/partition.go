@@ -15,6 +15,7 @@ import (
 type partition struct {
 	*verification
 	accounts  map[uint64]*account
+	unpacked  unpackedAccounts
 	books     map[uint32]*book
 	locations locationTable
 	histories map[historySubject][]historyEntry
@@ -35,6 +36,7 @@ func newPartition(v *verification) *partition {
 	return &partition{
 		verification:  v,
 		accounts:      map[uint64]*account{},
+		unpacked:      unpackedAccounts{maxCount: v.maxUnpackedCount / v.parallelism},
 		books:         map[uint32]*book{},
 		locations:     locationTable{},
 		histories:     map[historySubject][]historyEntry{},
@@ -61,6 +63,7 @@ func (p *partition) runTasks(tasks []task) {
 		default:
 			p.checkAccountRead(s, p.getAccount(t.subject))
 		}
+		p.unpacked.packExcess()
 	}
 }
 

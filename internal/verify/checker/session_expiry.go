@@ -32,8 +32,9 @@ func (v *verification) checkSessionExpiries(locations locationTable) {
 		if c == nil || !locations.wasOpened(session) || !v.isAfterSecondUpgrade(c) {
 			continue
 		}
-		endTimestamp, hasEnded := locations[session.location].endTimestamps[session.incarnation]
-		isExpiry := (!hasEnded || endTimestamp > c.timestamp) && v.precedes(c.returnTime, lifetime.closeTime)
+		model := locations[session.location]
+		endIndex, hasEnded := model.findEnd(session.incarnation)
+		isExpiry := (!hasEnded || model.ends[endIndex].timestamp > c.timestamp) && v.precedes(c.returnTime, lifetime.closeTime)
 		if opened := v.sessions.openCalls[session]; isExpiry && opened != nil && v.precedes(opened.returnTime, c.invokeTime) &&
 			v.precedes(c.returnTime, lifetime.minExpiryTime) {
 			v.reportCall(PromiseFencing, c, "session %v expired at least %v before its timeout", session, time.Duration(lifetime.minExpiryTime-c.returnTime))

@@ -158,7 +158,7 @@ func (r *trafficRun) verify(t *testing.T, isNeverUpgraded bool) *checker.Report 
 	t.Helper()
 	report, err := checker.Verify(t.Context(), checker.Options{
 		Client: dialCluster(t, r.clusterDirectory, "reader", client.Options{}), RecordPaths: r.recordPaths,
-		CompleteRecords: true, NeverUpgraded: isNeverUpgraded, NodeClockError: *trafficNodeClockError,
+		CompleteRecords: true, NeverUpgraded: isNeverUpgraded, NodeClockError: *trafficNodeClockError, MaxUnpackedCount: 16,
 		FindCredential: func(recordPath string, _ uint64) *meridianv1.Credential {
 			role, _, _ := strings.Cut(filepath.Base(recordPath), ".")
 			return credentialsByRole[role]
