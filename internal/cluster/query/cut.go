@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -35,9 +34,8 @@ type Cut struct {
 
 // cutBuilder adds tallies to a Cut from several goroutines.
 type cutBuilder struct {
-	service *Service
-	mutex   sync.Mutex
-	cut     Cut
+	mutex sync.Mutex
+	cut   Cut
 }
 
 // TallyCut returns a cut that includes every transaction that was acknowledged before the call.
@@ -46,9 +44,13 @@ type cutBuilder struct {
 // are later than the checkpoint's closed timestamp. The histories then bring all shards forward to the
 // highest of the checkpoints' clocks.
 func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
-	builder := cutBuilder{service: s, cut: Cut{Tally: tally.New()}}
-	ranges := s.listShardSlots()
-	snapshots, err := queryAllSlots(ctx, ranges, s.getScanConcurrency(len(ranges)), builder.addSnapshot)
+	var builder cutBuilder
+	var snapshots []*shardReply
+	err := repeatAfterMerges(func() (err error) {
+		builder.cut = Cut{Tally: tally.New()}
+		snapshots, err = s.queryEachShardOnce(ctx, s.getScanConcurrency(len(s.listShardSlots())), s.tallyCheckpoint, builder.addSnapshot)
+		return err
+	})
 	if err != nil {
 		return Cut{}, err
 	}
@@ -64,19 +66,18 @@ func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	return builder.cut, err
 }
 
-func (b *cutBuilder) addSnapshot(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
-	to := target{slot: slots.First, class: routing.ClassBulk, barrier: command.BarrierCheckpoint}
-	reply, err := b.service.queryShardWithRetries(ctx, to, shardRequest{operation: operationTallyRows}, rowScanTimeout)
-	if err != nil {
-		return nil, slots, err
-	}
-	if reply.slots.First != slots.First || reply.slots.Last > slots.Last {
-		return nil, slots, fmt.Errorf("the shard of slot %d has slots %v, expected at most %v; a split is in progress", slots.First, reply.slots, slots)
-	}
+func (s *Service) tallyCheckpoint(ctx context.Context, slot command.Slot) (*shardReply, error) {
+	to := target{slot: slot, class: routing.ClassBulk, barrier: command.BarrierCheckpoint}
+	return s.queryShardWithRetries(ctx, to, shardRequest{operation: operationTallyRows}, rowScanTimeout)
+}
+
+// addSnapshot takes the tally out of reply.
+func (b *cutBuilder) addSnapshot(reply *shardReply) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.cut.Timestamp = max(b.cut.Timestamp, reply.clock)
-	return &shardReply{slots: reply.slots, through: reply.through}, reply.slots, b.cut.Tally.AddEncoded(reply.tally)
+	encoded := reply.tally
+	b.cut.Timestamp, *reply = max(b.cut.Timestamp, reply.clock), shardReply{slots: reply.slots, through: reply.through}
+	return b.cut.Tally.AddEncoded(encoded)
 }
 
 func (b *cutBuilder) addEncoded(encoded []byte) error {

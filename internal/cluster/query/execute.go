@@ -5,7 +5,6 @@ package query
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -93,22 +92,11 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		}
 		return nil
 	case operationFindRequest:
-		records, err := s.History.FindRequest(request.key, request.requestID)
-		for _, record := range records {
-			reply.entries = append(reply.entries, history.Entry{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)})
-		}
-		return err
-	case operationGetCatalog:
-		return s.getCatalog(reply)
+		return s.findRequest(request, reply)
 	case operationScan:
 		return s.scanEntries(request, reply)
 	case operationFindPart:
-		return s.History.Scan(request.before.Timestamp-1, request.before.Timestamp, func(entry history.Entry) error {
-			if entry.Position == request.before {
-				reply.entries = append(reply.entries, history.Entry{Position: entry.Position, Body: slices.Clone(entry.Body)})
-			}
-			return nil
-		})
+		return s.findPart(request.before, reply)
 	case operationListPositions:
 		return s.History.Scan(request.minTimestamp-1, request.minTimestamp, func(entry history.Entry) error {
 			reply.entries = append(reply.entries, history.Entry{Position: entry.Position})
@@ -151,9 +139,12 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	}
 	var listing history.Listing
 	var err error
-	if request.splitsRecords {
+	switch {
+	case request.splitsRecords:
 		listing, err = s.listRecordParts(selection, request.effectOffset, reply)
-	} else {
+	case index == history.IndexItem:
+		listing, err = s.listItemRecords(selection)
+	default:
 		listing, err = s.History.List(selection)
 	}
 	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A long query retries a call for retryTimeout, which outlasts an election.
 	retryTimeout  = 30 * time.Second
 	retryInterval = 100 * time.Millisecond
+	// maxMergeAttemptCount bounds how often an audit or an export takes its checkpoints.
+	maxMergeAttemptCount = 5
 )
 
 // listShardSlots returns the slots of each shard in the node's slot map, which may be outdated.
@@ -30,7 +33,7 @@ func (s *Service) listShardSlots() []command.SlotRange {
 
 // queryAllSlots covers every slot once with concurrent calls of query, and returns their results in slot
 // order. query asks the shard of slots.First, and returns that shard's slots. If the shard has split,
-// query is called again for the rest, so the slot map is only a hint.
+// query is called again for the rest, so the slot map is only a hint. A merged shard may answer for several ranges.
 func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, concurrency int, query func(context.Context, command.SlotRange) (T, command.SlotRange, error)) ([]T, error) {
 	results := make([][]T, len(ranges))
 	group, ctx := errgroup.WithContext(ctx)
@@ -49,6 +52,51 @@ func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, concu
 	}
 	err := group.Wait()
 	return slices.Concat(results...), err
+}
+
+// errShardsMerged reports that two shards have merged between the calls that asked them.
+var errShardsMerged = newError(meridianv1.Code_CODE_UNAVAILABLE, "two shards have merged while their checkpoints were taken")
+
+// queryEachShardOnce is queryAllSlots for replies that describe whole shards. It returns one for each shard, and passes each
+// to accept when it arrives. It fails with errShardsMerged unless their slots cover every slot once.
+func (s *Service) queryEachShardOnce(
+	ctx context.Context, concurrency int, query func(context.Context, command.Slot) (*shardReply, error), accept func(*shardReply) error,
+) ([]*shardReply, error) {
+	replies, err := queryAllSlots(ctx, s.listShardSlots(), concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
+		reply, err := query(ctx, slots.First)
+		if err != nil {
+			return nil, slots, err
+		}
+		if reply.slots.First != slots.First {
+			// The call for the shard's first slot stands for it.
+			return nil, reply.slots, nil
+		}
+		return reply, reply.slots, accept(reply)
+	})
+	if err != nil {
+		return nil, err
+	}
+	replies = slices.DeleteFunc(replies, func(reply *shardReply) bool { return reply == nil })
+	var nextSlot command.Slot
+	for _, reply := range replies {
+		if reply.slots.First != nextSlot {
+			return nil, errShardsMerged
+		}
+		nextSlot = reply.slots.Last + 1
+	}
+	if nextSlot != command.SlotCount {
+		return nil, errShardsMerged
+	}
+	return replies, nil
+}
+
+// repeatAfterMerges calls attempt again while it returns errShardsMerged, up to maxMergeAttemptCount times.
+func repeatAfterMerges(attempt func() error) error {
+	err := attempt()
+	for count := 1; count < maxMergeAttemptCount && errors.Is(err, errShardsMerged); count++ {
+		err = attempt()
+	}
+	return err
 }
 
 // queryShardWithRetries is queryShard for a feed or an audit, which goes on across a failover. A call that times out

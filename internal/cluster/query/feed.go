@@ -58,6 +58,8 @@ type feed struct {
 type feedCursor struct {
 	slots   command.SlotRange
 	through int64
+	// lastShardSlot is the last slot of the shard that has answered last. It is above slots after a merge.
+	lastShardSlot command.Slot
 	// hasBacklog is true if the shard had closed more than it returned.
 	hasBacklog bool
 	// largeRecordBytes, if it is not 0, is the size of the unread record at through + 1.
@@ -175,8 +177,32 @@ func (f *feed) advanceCursors(ctx context.Context, queuedThrough int64) error {
 			f.cursors = slices.Insert(f.cursors, index+1, remainder)
 		}
 	}
+	f.joinMergedCursors()
 	f.clock = max(f.clock, slices.Max(clocks))
 	return err
+}
+
+// joinMergedCursors leaves one cursor for each merged shard, which would otherwise send its records to each. The cursor that is
+// ahead drops its later parts, which are unsent.
+func (f *feed) joinMergedCursors() {
+	for index := len(f.cursors) - 1; index > 0; index-- {
+		left, right := f.cursors[index-1], f.cursors[index]
+		if left.lastShardSlot < right.slots.Last {
+			continue
+		}
+		through := min(left.through, right.through)
+		lists := [][]feedPart{left.parts[:left.countPartsThrough(through)], right.parts[:right.countPartsThrough(through)]}
+		totalCount := len(lists[0]) + len(lists[1])
+		*left = feedCursor{
+			slots: command.SlotRange{First: left.slots.First, Last: right.slots.Last}, through: through, hasBacklog: true,
+			parts: mergeParts(lists, make([]feedPart, totalCount), make([]feedPart, totalCount)),
+		}
+		f.cursors = slices.Delete(f.cursors, index, index+1)
+	}
+}
+
+func (c *feedCursor) countPartsThrough(timestamp int64) int {
+	return sort.Search(len(c.parts), func(index int) bool { return c.parts[index].Timestamp > timestamp })
 }
 
 // advanceCursor reads the next parts of cursor, and returns the shard's clock. If the shard has split, it
@@ -196,7 +222,7 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 	if err != nil {
 		return nil, 0, err
 	}
-	if reply.slots.Last < cursor.slots.Last {
+	if cursor.lastShardSlot = reply.slots.Last; reply.slots.Last < cursor.slots.Last {
 		remainder = &feedCursor{slots: command.SlotRange{First: reply.slots.Last + 1, Last: cursor.slots.Last}, through: cursor.through, hasBacklog: true}
 		cursor.slots.Last = reply.slots.Last
 	}
@@ -215,7 +241,7 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 func (f *feed) takeParts(through int64) []feedPart {
 	lists, totalCount := make([][]feedPart, len(f.cursors)), 0
 	for index, cursor := range f.cursors {
-		count := sort.Search(len(cursor.parts), func(index int) bool { return cursor.parts[index].Timestamp > through })
+		count := cursor.countPartsThrough(through)
 		lists[index], totalCount = cursor.parts[:count], totalCount+count
 	}
 	f.mergeBuffer = slices.Grow(f.mergeBuffer[:0], totalCount)[:totalCount]

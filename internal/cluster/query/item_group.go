@@ -14,7 +14,7 @@ import (
 // listItemGroup runs operationListItems.
 func (s *Source) listItemGroup(request *shardRequest, reply *shardReply) error {
 	isCreated := map[uint64]bool{}
-	listing, err := s.History.List(history.Selection{
+	listing, err := s.listItemRecords(history.Selection{
 		Index: history.IndexItem, Keys: request.keys, Before: request.before, Limit: request.limit, Buffer: s.buffer, MayEndEarly: true,
 		Accept: func(record *meridianv1.TransactionRecord) bool {
 			return history.KeepEffects(record, func(found *meridianv1.Effect) bool {

@@ -67,6 +67,7 @@ func (s *Source) collectEntries(request *shardRequest, reply *shardReply) error 
 	}
 	entries = slices.DeleteFunc(entries, func(entry history.Entry) bool { return entry.Timestamp > reply.through })
 	s.buffer.Entries, s.buffer.Bodies, reply.entries = entries, bodies, entries
-	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
+	// The parts of a transaction from before a merge stay in slot order.
+	slices.SortStableFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
 	return err
 }

@@ -24,22 +24,23 @@ type stateExport struct {
 	timestamp int64
 	// turns admits the pages of the shards in turn, so that no scan is idle for long.
 	turns *semaphore.Weighted
-	// sendMutex serializes send.
-	sendMutex sync.Mutex
-	send      func(*meridianv1.StateBatch) error
+	// mutex serializes send, and protects timestamp while the scans open.
+	mutex sync.Mutex
+	send  func(*meridianv1.StateBatch) error
 }
 
 // ScanState passes the state at one cut to send, in at least one batch. The cut includes every transaction that was acknowledged
 // before the call: it is the highest clock of the checkpoints that the shards take first.
 func (s *Service) ScanState(ctx context.Context, send func(*meridianv1.StateBatch) error) error {
-	e, ranges := &stateExport{service: s, scanID: s.runtime.Random(), send: send}, s.listShardSlots()
+	e := &stateExport{service: s, scanID: s.runtime.Random(), send: send}
 	defer e.closeScans(ctx)
-	opened, err := queryAllSlots(ctx, ranges, s.concurrency, e.openScan)
+	var opened []*shardReply
+	err := repeatAfterMerges(func() (err error) {
+		opened, err = s.queryEachShardOnce(ctx, s.concurrency, e.openScan, func(*shardReply) error { return nil })
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	for _, reply := range opened {
-		e.timestamp = max(e.timestamp, reply.clock)
 	}
 	if err := send(&meridianv1.StateBatch{Timestamp: e.timestamp}); err != nil {
 		return err
@@ -57,16 +58,17 @@ func (s *Service) ScanState(ctx context.Context, send func(*meridianv1.StateBatc
 	return group.Wait()
 }
 
-func (e *stateExport) openScan(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
-	to := target{slot: slots.First, class: routing.ClassBulk, barrier: command.BarrierCheckpoint}
+// openScan replaces any earlier scan of the export on the shard of slot, so every reply's clock counts for the cut.
+func (e *stateExport) openScan(ctx context.Context, slot command.Slot) (*shardReply, error) {
+	to := target{slot: slot, class: routing.ClassBulk, barrier: command.BarrierCheckpoint}
 	reply, err := e.service.queryShardWithRetries(ctx, to, shardRequest{operation: operationOpenScan, key: e.scanID}, retryTimeout)
-	if err == nil && (reply.slots.First != slots.First || reply.slots.Last > slots.Last) {
-		err = errors.New("a split is in progress")
-	}
 	if err != nil {
-		return nil, slots, err
+		return nil, err
 	}
-	return reply, reply.slots, nil
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timestamp = max(e.timestamp, reply.clock)
+	return reply, nil
 }
 
 func (e *stateExport) sendPage(ctx context.Context, slots command.SlotRange, cursor []byte) (next []byte, err error) {
@@ -91,8 +93,8 @@ func (e *stateExport) sendPage(ctx context.Context, slots command.SlotRange, cur
 	if err := errors.Join(batch.UnmarshalVT(reader.Rest()), reader.Err()); err != nil || batch.SizeVT() == 0 {
 		return next, err
 	}
-	e.sendMutex.Lock()
-	defer e.sendMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	batch.Timestamp = e.timestamp
 	return next, e.send(batch)
 }

@@ -69,21 +69,29 @@ func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID c
 	return record, reply.clock, s.addParts(ctx, record, reply.slots, targets)
 }
 
-// addParts adds to record, which has the effects on the slots covered, those on the shards of targets.
-func (s *Service) addParts(ctx context.Context, record *meridianv1.TransactionRecord, covered command.SlotRange, targets []target) error {
-	for {
-		if targets = slices.DeleteFunc(targets, func(to target) bool { return covered.Contains(to.slot) }); len(targets) == 0 {
-			return nil
+// addParts adds to record, which has the effects on ownSlots, those on the shards of targets.
+func (s *Service) addParts(ctx context.Context, record *meridianv1.TransactionRecord, ownSlots command.SlotRange, targets []target) error {
+	// After a merge, a shard's range may include an earlier one.
+	covered := []command.SlotRange{ownSlots}
+	isCovered := func(slot command.Slot) bool {
+		return slices.ContainsFunc(covered, func(slots command.SlotRange) bool { return slots.Contains(slot) })
+	}
+	for _, to := range targets {
+		if isCovered(to.slot) {
+			continue
 		}
-		reply, parts, err := s.queryRecords(ctx, targets[0], shardRequest{operation: operationFindPart, before: history.GetPosition(record)})
+		reply, parts, err := s.queryRecords(ctx, to, shardRequest{operation: operationFindPart, before: history.GetPosition(record)})
 		if err != nil {
 			return err
 		}
-		// Ranges only shrink, so one that has a slot outside the earlier ones is disjoint from them.
 		for _, part := range parts {
-			history.TrimToSlots(part, reply.slots)
-			record.Effects = append(record.Effects, part.Effects...)
+			for _, found := range part.Effects {
+				if slot := history.GetEffectSlot(found); reply.slots.Contains(slot) && !isCovered(slot) {
+					record.Effects = append(record.Effects, found)
+				}
+			}
 		}
-		covered = reply.slots
+		covered = append(covered, reply.slots)
 	}
+	return nil
 }
