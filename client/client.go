@@ -78,7 +78,7 @@ func New(options Options) (*Client, error) {
 	c.events.role = parseTokenRole(options.Credentials.Token)
 	c.subscriptions = map[subscriptionKey]*Subscription{}
 	c.initializeRetries()
-	c.linkChanged, c.silenceTimeout = make(chan struct{}), options.FailoverTimeout/2+addJitter(options.FailoverTimeout/2)
+	c.linkChanged, c.silenceTimeout = make(chan struct{}), addTimeoutJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

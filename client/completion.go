@@ -91,6 +91,8 @@ func (c *Client) handleBatchField(source *link, now time.Duration, field wire.Sc
 		c.router.busyEndTime = now + busyDelay
 	case field.Number == wire.IsStoppingField:
 		c.handleStopNotice(source)
+	case field.Number == wire.MinFailoverTimeoutField && source == c.link:
+		c.minTimeout = addTimeoutJitter(time.Duration(uint32(field.Value)) * time.Millisecond)
 	case field.Number == wire.NotificationsField && source == c.link:
 		return append(completions, c.completeNotifications(field.Bytes))
 	}

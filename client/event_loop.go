@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,7 +16,16 @@ type EventLoop struct {
 	loop *eventloop.Loop
 	// completions is scratch space of the loop's goroutine.
 	completions []completion
+	// dialPermits has an element for each dial that has started within dialPermitTime.
+	dialPermits chan struct{}
 }
+
+// The clients of a loop start dialBurstCount dials in each dialPermitTime for each processor. A handshake takes about half a
+// millisecond of CPU, so thousands of them at once would starve the loop, and its other clients would then dial too.
+const (
+	dialBurstCount = 8
+	dialPermitTime = 8 * time.Millisecond
+)
 
 // NewEventLoop starts a loop. On a system other than Linux it returns errors.ErrUnsupported.
 func NewEventLoop() (*EventLoop, error) {
@@ -24,11 +34,25 @@ func NewEventLoop() (*EventLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &EventLoop{loop: loop}, nil
+	return &EventLoop{loop: loop, dialPermits: make(chan struct{}, dialBurstCount*runtime.GOMAXPROCS(0))}, nil
 }
 
 // Close ends the loop. Clients that still use it reconnect and continue without it.
 func (l *EventLoop) Close() { l.loop.Close() }
+
+// waitForDialPermit returns when a client of the loop may start a dial, or with the error of ctx. The loop may be nil.
+func (l *EventLoop) waitForDialPermit(ctx context.Context) error {
+	if l == nil {
+		return nil
+	}
+	select {
+	case l.dialPermits <- struct{}{}:
+		time.AfterFunc(dialPermitTime, func() { <-l.dialPermits })
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // loopLink is the eventloop.Handler of a link.
 type loopLink struct {
@@ -55,6 +79,13 @@ func (c *Client) runOnEventLoop(target *link) bool {
 	connection.Start(handler)
 	context.AfterFunc(target.lifetime, connection.Close)
 	return true
+}
+
+// isLoopBehind reports whether an event loop has yet to read the link's input, or to write its ping to a socket that has room.
+// The link's silence is then no fault of the node.
+func (l *link) isLoopBehind() bool {
+	onLoop := l.onLoop.Load()
+	return onLoop != nil && (l.isPingDue.Load() && !onLoop.connection.IsCongested() || onLoop.connection.HasUnreadInput())
 }
 
 func (l *loopLink) Prefetch() { cpucache.Prefetch(l.client) }

@@ -245,14 +245,21 @@ func (c *Client) dialAnyAddress(ctx context.Context, addresses []string, stagger
 	}
 	results, returned := make(chan dialResult), make(chan struct{})
 	defer close(returned)
+	permitWait, endPermitWait := context.WithCancel(ctx)
+	defer endPermitWait()
 	var lastErr error
 	for runningCount := 0; runningCount > 0 || len(addresses) > 0; {
-		var staggerEnd <-chan time.Time
+		staggerEnd := make(chan struct{})
 		if len(addresses) > 0 {
-			address := addresses[0]
-			addresses, runningCount, staggerEnd = addresses[1:], runningCount+1, time.After(stagger)
+			address, delay := addresses[0], stagger
+			addresses, runningCount = addresses[1:], runningCount+1
 			go func() {
-				dialed, err := c.dialLink(ctx, address)
+				var dialed *link
+				err := c.options.EventLoop.waitForDialPermit(permitWait)
+				if err == nil {
+					defer time.AfterFunc(delay, func() { close(staggerEnd) }).Stop()
+					dialed, err = c.dialLink(ctx, address)
+				}
 				select {
 				case results <- dialResult{dialed, err}:
 				case <-returned:

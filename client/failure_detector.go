@@ -35,6 +35,8 @@ const (
 // client would then reconnect and resend at once, which turns a brief stall into a lasting overload.
 type failureDetector struct {
 	silenceTimeout time.Duration
+	// minTimeout is a home node's latest ResponseBatch.min_failover_timeout_ms, with jitter.
+	minTimeout time.Duration
 	// livenessTime is that of the last pong, or of the last progress.
 	livenessTime time.Duration
 	// unreachableTime is when the node first reported an unreachable shard after the last progress, or 0.
@@ -49,9 +51,15 @@ type failureDetector struct {
 	idleTime time.Duration
 }
 
-func (c *Client) getPingDelay() time.Duration {
-	return (c.silenceTimeout << c.recentSuspicionCount) / pingDelayDivisor
+// getSilenceLimit returns the silence after which the node is suspect.
+func (d *failureDetector) getSilenceLimit() time.Duration {
+	return max(d.silenceTimeout<<d.recentSuspicionCount, d.minTimeout)
 }
+
+func (d *failureDetector) getPingDelay() time.Duration { return d.getSilenceLimit() / pingDelayDivisor }
+
+// addTimeoutJitter returns a random duration from timeout to 1.25 times timeout.
+func addTimeoutJitter(timeout time.Duration) time.Duration { return timeout/2 + addJitter(timeout/2) }
 
 func (c *Client) getProbeTimeout() time.Duration { return probeFactor * c.options.FailoverTimeout }
 
@@ -124,7 +132,11 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 	if c.link.input.hasAdvancedInFrame() { // A pong would wait behind that frame.
 		c.recordLiveness(now)
 	}
-	timeout := c.silenceTimeout << c.recentSuspicionCount
+	if now-c.livenessTime >= pingDelay && c.link.isLoopBehind() {
+		c.livenessTime = now - pingDelay
+		return now + pingDelay
+	}
+	timeout := c.getSilenceLimit()
 	if now-c.livenessTime >= c.silenceTimeout {
 		c.slowTime = now
 	}

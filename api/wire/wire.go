@@ -43,6 +43,8 @@ const (
 	IsBusyField = 2
 	// IsStoppingField is the number of ResponseBatch.is_stopping.
 	IsStoppingField = 8
+	// MinFailoverTimeoutField is the number of ResponseBatch.min_failover_timeout_ms.
+	MinFailoverTimeoutField = 9
 	// NotificationsField is the number of ResponseBatch.notifications.
 	NotificationsField = 3
 )

@@ -85,9 +85,13 @@ type ResponseBatch struct {
 	Notifications []*NotificationBatch `protobuf:"bytes,3,rep,name=notifications,proto3" json:"notifications,omitempty"`
 	// The node is about to stop. It still serves the stream: connect to another node, send new requests there, and close
 	// this stream once it has answered the others. It is set once, possibly in a batch without responses.
-	IsStopping    bool `protobuf:"varint,8,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,8,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Unless 0: from now on, let this node be silent for at least this long before dialing another, and ping after a third of it.
+	// It grows with the node's clients, whose pings and handshakes would otherwise prolong any stall. It is set in
+	// the first batch after a session call, and when it changes.
+	MinFailoverTimeoutMs uint32 `protobuf:"varint,9,opt,name=min_failover_timeout_ms,json=minFailoverTimeoutMs,proto3" json:"min_failover_timeout_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -146,6 +150,13 @@ func (x *ResponseBatch) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *ResponseBatch) GetMinFailoverTimeoutMs() uint32 {
+	if x != nil {
+		return x.MinFailoverTimeoutMs
+	}
+	return 0
 }
 
 type Request struct {
@@ -1204,13 +1215,14 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/catalog.proto\x1a\x19meridian/v1/history.proto\x1a\x1emeridian/v1/notification.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
-	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"\xc4\x01\n" +
+	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"\xfb\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12D\n" +
 	"\rnotifications\x18\x03 \x03(\v2\x1e.meridian.v1.NotificationBatchR\rnotifications\x12\x1f\n" +
 	"\vis_stopping\x18\b \x01(\bR\n" +
-	"isStopping\"\xd2\a\n" +
+	"isStopping\x125\n" +
+	"\x17min_failover_timeout_ms\x18\t \x01(\rR\x14minFailoverTimeoutMs\"\xd2\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +

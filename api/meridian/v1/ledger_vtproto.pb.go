@@ -57,6 +57,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r := new(ResponseBatch)
 	r.IsBusy = m.IsBusy
 	r.IsStopping = m.IsStopping
+	r.MinFailoverTimeoutMs = m.MinFailoverTimeoutMs
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -564,6 +565,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		}
 	}
 	if this.IsStopping != that.IsStopping {
+		return false
+	}
+	if this.MinFailoverTimeoutMs != that.MinFailoverTimeoutMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1385,6 +1389,11 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinFailoverTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFailoverTimeoutMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsStopping {
 		i--
@@ -2523,6 +2532,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.IsStopping {
 		n += 2
 	}
+	if m.MinFailoverTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinFailoverTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3242,6 +3254,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFailoverTimeoutMs", wireType)
+			}
+			m.MinFailoverTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFailoverTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

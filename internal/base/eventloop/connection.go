@@ -89,6 +89,13 @@ func (c *Connection) Send(frame []byte) {
 // IsCongested reports whether part of an earlier frame is still buffered.
 func (c *Connection) IsCongested() bool { return c.socket.countUnsentBytes() > 0 }
 
+// HasUnreadInput reports whether the kernel holds input that the loop has not read yet.
+func (c *Connection) HasUnreadInput() bool {
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	return !c.socket.isClosed && c.socket.getReceiveQueueBytes() > 0
+}
+
 // CountDrainedBytes returns a sum that grows while the peer of a congested connection reads.
 func (c *Connection) CountDrainedBytes() int64 { return c.socket.CountDrainedBytes() }
 

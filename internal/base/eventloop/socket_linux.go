@@ -15,9 +15,14 @@ func (s *Socket) LimitUnsentBytes(sizeBytes int) {
 }
 
 // getSendQueueBytes returns the bytes that the kernel has accepted and the peer has not acknowledged, or 0 after an error.
-func (s *Socket) getSendQueueBytes() (sizeBytes int) {
+func (s *Socket) getSendQueueBytes() int { return s.getQueueBytes(unix.SIOCOUTQ) }
+
+// getReceiveQueueBytes returns the bytes that the kernel has received and nobody has read, or 0 after an error.
+func (s *Socket) getReceiveQueueBytes() int { return s.getQueueBytes(unix.SIOCINQ) }
+
+func (s *Socket) getQueueBytes(request uint) (sizeBytes int) {
 	s.useDescriptor(func(descriptor int) {
-		if value, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ); err == nil {
+		if value, err := unix.IoctlGetUint32(descriptor, request); err == nil {
 			sizeBytes = int(value)
 		}
 	})

@@ -6,3 +6,5 @@ package eventloop
 func (*Socket) LimitUnsentBytes(int) {}
 
 func (*Socket) getSendQueueBytes() int { return 0 }
+
+func (*Socket) getReceiveQueueBytes() int { return 0 }

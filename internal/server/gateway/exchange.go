@@ -299,6 +299,9 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	if e.isRouted && len(e.output) > 0 && e.gateway.messageRate.isBusy.Load() {
 		e.output = wire.AppendVarintField(e.output, wire.IsBusyField, 1)
 	}
+	if e.isHomeStream && len(e.output) > 0 {
+		e.announceFailoverTimeout()
+	}
 	e.traceKeys = e.gateway.traceStage(e.traceKeys, tracing.StageLinger)
 	output, e.isLingering, e.isFlushDue = e.output, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)

@@ -73,7 +73,7 @@ type Options struct {
 	Budgets admission.Budgets
 	// FeedMemoryBytes bounds the large transactions that feeds hold. The default is 1 GiB.
 	FeedMemoryBytes int
-	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
+	// ProcessorCount scales the minimum of the limit on requests in flight, and the least failover timeout. The default is GOMAXPROCS.
 	ProcessorCount int
 	// RecoveryTime is that of admission.Options.
 	RecoveryTime time.Duration
@@ -124,6 +124,7 @@ func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.TokenTimeout = cmp.Or(options.TokenTimeout, handshakeTimeout)
 	options.FeedMemoryBytes = cmp.Or(options.FeedMemoryBytes, defaultFeedMemoryBytes)
+	options.ProcessorCount = cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0))
 	options.TLS = configureProtocols(options.TLS)
 	if options.GetSlotMap == nil {
 		options.GetSlotMap = func() *command.SlotMap { return command.NewSlotMap(1) }
@@ -139,7 +140,7 @@ func New(options Options) *Gateway {
 	g.socketLifetime, g.closeSockets = context.WithCancel(context.Background())
 	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, MinSilence: minClientHelloWait, GetMaxCount: computeTokenlessConnectionLimit}
 	g.admission = admission.NewController(admission.Options{
-		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
+		GetTime: options.Runtime.MonotonicTime, ProcessorCount: options.ProcessorCount,
 		Budgets: options.Budgets, Seed: rand.Uint64(), RecoveryTime: options.RecoveryTime,
 	})
 	g.classes = newReservationClasses(&options)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -33,6 +34,8 @@ type routingState struct {
 	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
 	isRouted                       bool
 	isHomeStream, hasRoutingPermit bool
+	// announcedFailoverTimeout is the latest ResponseBatch.min_failover_timeout_ms of a home stream.
+	announcedFailoverTimeout time.Duration
 }
 
 // countHomeStream adds e to homeStreamCount until it ends, unless it is counted or is a unary call. The caller holds its mutex.

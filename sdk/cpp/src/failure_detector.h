@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "call.h"
 
 namespace meridian::internal {
@@ -29,6 +31,8 @@ class FailureDetector {
   void record_liveness(Time now);
   // Notes that no node accepted a connection. All of them will be slow when they return.
   void record_outage(Time now);
+  // Takes ResponseBatch.min_failover_timeout_ms.
+  void set_min_timeout(Duration timeout) { min_timeout_ = add_jitter(timeout); }
   // timer_delay is how late this check runs.
   Check check_node(Time now, Duration timer_delay, bool has_other_nodes);
 
@@ -41,10 +45,11 @@ class FailureDetector {
     kPartitioned,
   };
 
-  Duration get_timeout() const { return silence_timeout_ * (1 << recent_suspicion_count_); }
+  Duration get_timeout() const { return std::max(silence_timeout_ * (1 << recent_suspicion_count_), min_timeout_); }
   Check start_suspicion(Time now, Suspicion cause);
 
   Duration silence_timeout_;
+  Duration min_timeout_{};
   // The time of the last answer to a ping, or of the last progress.
   Time liveness_time_;
   // When the node first reported an unreachable shard after the last progress.

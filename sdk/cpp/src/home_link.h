@@ -33,6 +33,7 @@ class HomeLink {
   Duration get_ping_delay() const { return detector_.get_ping_delay(); }
 
   // These are the methods of FailureDetector.
+  void set_min_timeout(Duration timeout) { detector_.set_min_timeout(timeout); }
   void record_code(Time now, v1::Code code);
   void record_progress(Time now);
   void record_liveness(Time now);

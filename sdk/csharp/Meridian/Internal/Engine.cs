@@ -184,6 +184,7 @@ namespace Meridian.Internal
                 Home.Detector.RecordLiveness(now);
                 return;
             }
+            if (batch.MinFailoverTimeoutMs != 0) Home.Detector.SetMinTimeout(batch.MinFailoverTimeoutMs);
             if (batch.IsStopping)
             {
                 home.IsStopping = true;

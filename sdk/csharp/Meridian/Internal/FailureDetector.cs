@@ -13,6 +13,7 @@ namespace Meridian.Internal
         private const double SuspicionResetDelay = 5000;
 
         private readonly double _silenceTimeout;
+        private double _minTimeout;
         // When the node last answered, last became suspect, and was last silent for _silenceTimeout.
         private double _livenessTime, _suspicionTime = Clock.LongAgo, _slowTime = Clock.LongAgo;
         // When the node first reported an unreachable shard after the last progress.
@@ -31,7 +32,10 @@ namespace Meridian.Internal
         /// <summary>The silence after which to ping.</summary>
         public double PingDelay => Timeout / 3;
 
-        private double Timeout => _silenceTimeout * (1 << _recentSuspicionCount);
+        private double Timeout => Math.Max(_silenceTimeout * (1 << _recentSuspicionCount), _minTimeout);
+
+        /// <summary>Takes ResponseBatch.MinFailoverTimeoutMs.</summary>
+        public void SetMinTimeout(double timeout) => _minTimeout = Clock.AddJitter(timeout);
 
         /// <summary>Takes the code of a response. A node can produce 1xx and 2xx codes without any shard.</summary>
         public void RecordCode(double now, V1.Code code)
