@@ -6,6 +6,9 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/ordering"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
@@ -14,6 +17,8 @@ const (
 	retentionTime = time.Minute
 	// DefaultRetentionBytes bounds their size.
 	DefaultRetentionBytes = 4 << 20
+	// bodyGranularityBytes is the least difference between two size classes of log.bodies.
+	bodyGranularityBytes = 8
 )
 
 // log holds the recent notifications of one replica.
@@ -26,14 +31,41 @@ type log struct {
 	// start is the timestamp above which no notification is missing, and through the closed timestamp of the last release.
 	start, through int64
 	// released starts at firstOffset, and is older than pending.
-	released, pending []shard.Notification
+	released, pending []record
 	firstOffset       uint64
+	bodies            *slab.Allocator[byte]
 }
 
-func getSizeBytes(n *shard.Notification) int { return int(unsafe.Sizeof(*n)) + len(n.Body) }
+// record is a shard.Notification without a pointer. With one for each body, half of a node's live objects would be notifications.
+type record struct {
+	Session command.Session
+	Account uint64
+	ordering.Position
+	body slab.Array
+}
 
+func (r *record) isSessionEnd() bool { return r.Account == 0 }
+
+func (r *record) getSizeBytes() int { return int(unsafe.Sizeof(*r)) + int(r.body.Length) }
+
+func makeLog(id uint64, retentionBytes int) log {
+	return log{id: id, retentionBytes: retentionBytes, bodies: slab.NewAllocator[byte](bodyGranularityBytes)}
+}
+
+// addNotification copies added.
 func (l *log) addNotification(added shard.Notification) {
-	l.pending, l.sizeBytes = append(l.pending, added), l.sizeBytes+getSizeBytes(&added)
+	stored := record{Session: added.Session, Account: added.Account, Position: added.Position}
+	if len(added.Body) > 0 {
+		stored.body = l.bodies.Allocate(len(added.Body))
+		stored.body.Length = int32(len(added.Body))
+		copy(l.bodies.Get(stored.body), added.Body)
+	}
+	l.pending, l.sizeBytes = append(l.pending, stored), l.sizeBytes+stored.getSizeBytes()
+}
+
+// getNotification returns stored with a Body that is valid until its eviction.
+func (l *log) getNotification(stored *record) shard.Notification {
+	return shard.Notification{Session: stored.Session, Account: stored.Account, Position: stored.Position, Body: l.bodies.Get(stored.body)}
 }
 
 // evictNotifications drops what is beyond the retention when the shard's clock is at clock.
@@ -44,13 +76,14 @@ func (l *log) evictNotifications(clock int64) {
 	l.id += l.evictOldest(&l.pending, minTimestamp)
 }
 
-func (l *log) evictOldest(list *[]shard.Notification, minTimestamp int64) (evictedCount uint64) {
+func (l *log) evictOldest(list *[]record, minTimestamp int64) (evictedCount uint64) {
 	for ; len(*list) > 0 && (l.sizeBytes > l.retentionBytes || (*list)[0].Timestamp < minTimestamp); evictedCount++ {
 		oldest := &(*list)[0]
-		if l.sizeBytes -= getSizeBytes(oldest); !oldest.IsSessionEnd() {
+		if l.sizeBytes -= oldest.getSizeBytes(); !oldest.isSessionEnd() {
 			l.start = max(l.start, oldest.Timestamp)
 		}
-		*oldest, *list = shard.Notification{}, (*list)[1:]
+		l.bodies.Free(oldest.body)
+		*list = (*list)[1:]
 	}
 	return evictedCount
 }
@@ -58,11 +91,11 @@ func (l *log) evictOldest(list *[]shard.Notification, minTimestamp int64) (evict
 // releaseNotifications releases those that no earlier one of their account can follow.
 func (l *log) releaseNotifications(source Source) {
 	l.through = source.GetClosedTimestamp()
-	slices.SortStableFunc(l.pending, func(left, right shard.Notification) int {
+	slices.SortStableFunc(l.pending, func(left, right record) int {
 		return cmp.Or(cmp.Compare(left.Timestamp, right.Timestamp), cmp.Compare(left.TransactionID, right.TransactionID))
 	})
-	l.pending = slices.DeleteFunc(l.pending, func(n shard.Notification) bool {
-		isFinal := n.Timestamp <= l.through || n.IsSessionEnd() || !source.HasReservations(n.Account)
+	l.pending = slices.DeleteFunc(l.pending, func(n record) bool {
+		isFinal := n.Timestamp <= l.through || n.isSessionEnd() || !source.HasReservations(n.Account)
 		if isFinal {
 			l.released = append(l.released, n)
 		}
@@ -77,4 +110,4 @@ func (l *log) isValid(c cursor) bool {
 }
 
 // getUnread returns the released notifications from c, which is valid.
-func (l *log) getUnread(c cursor) []shard.Notification { return l.released[c.offset-l.firstOffset:] }
+func (l *log) getUnread(c cursor) []record { return l.released[c.offset-l.firstOffset:] }

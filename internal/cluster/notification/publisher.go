@@ -85,7 +85,7 @@ type waitingPoll struct {
 // NewPublisher returns a Publisher that keeps up to retentionBytes, or with 0 DefaultRetentionBytes. Until SetSource, it only collects.
 func NewPublisher(runtime platform.Runtime, retentionBytes int) *Publisher {
 	return &Publisher{
-		runtime: runtime, log: log{id: runtime.Random(), retentionBytes: cmp.Or(retentionBytes, DefaultRetentionBytes)},
+		runtime: runtime, log: makeLog(runtime.Random(), cmp.Or(retentionBytes, DefaultRetentionBytes)),
 		filters: map[uint64]*locationFilter{},
 	}
 }
@@ -197,11 +197,11 @@ func (p *Publisher) appendReply(buffer []byte, waiting *waitingPoll) []byte {
 	buffer = codec.AppendSection(header.append(buffer), func(buffer []byte) []byte {
 		return p.appendIncarnations(p.appendIncarnations(buffer, waiting.live.locations), waiting.joining.locations)
 	})
-	var retained []shard.Notification
+	var retained []record
 	if len(waiting.joining.locations) > 0 {
 		retained = l.released
 	}
-	buffer = appendSelected(buffer, retained, waiting.joining.after, func(location uint64) bool {
+	buffer = l.appendSelected(buffer, retained, waiting.joining.after, func(location uint64) bool {
 		_, isJoining := slices.BinarySearch(waiting.joining.locations, location)
 		return isJoining
 	})
@@ -209,7 +209,7 @@ func (p *Publisher) appendReply(buffer []byte, waiting *waitingPoll) []byte {
 	if header.isContinuous {
 		unread, after = l.getUnread(waiting.cursor), 0
 	}
-	buffer = appendSelected(buffer, unread, after, waiting.filter.mayContain)
+	buffer = l.appendSelected(buffer, unread, after, waiting.filter.mayContain)
 	waiting.filter.addLocations(waiting.joining.locations)
 	for _, credentialID := range p.listNewRevocations(waiting) {
 		buffer = codec.AppendFixed64(buffer, credentialID)
@@ -234,13 +234,13 @@ func (p *Publisher) appendIncarnations(buffer []byte, locations []uint64) []byte
 }
 
 // appendSelected appends to a reply a section with those of notifications whose timestamp is above after and whose location isSelected.
-func appendSelected(reply []byte, notifications []shard.Notification, after int64, isSelected func(location uint64) bool) []byte {
+func (l *log) appendSelected(reply []byte, notifications []record, after int64, isSelected func(location uint64) bool) []byte {
 	return codec.AppendSection(reply, func(reply []byte) []byte {
 		for index := range notifications {
 			if notifications[index].Timestamp <= after || !isSelected(notifications[index].Session.Location) {
 				continue
 			}
-			n := notifications[index]
+			n := l.getNotification(&notifications[index])
 			if len(reply) >= maxReplyBytes {
 				n.Body = nil
 			}

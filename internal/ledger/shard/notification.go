@@ -19,7 +19,7 @@ type Notification struct {
 	Session command.Session
 	Account uint64
 	ordering.Position
-	// Body is an encoded meridianv1.Notification, or empty if that was too large.
+	// Body is an encoded meridianv1.Notification, or empty if that was too large. It is valid only during the call of Config.Notify.
 	Body []byte
 }
 
@@ -32,6 +32,7 @@ type notifier struct {
 	notify  func(Notification)
 	message meridianv1.Notification
 	effects []*meridianv1.Effect
+	body    []byte
 }
 
 // appendCommitRecord stores the record that has the effects of the last economy.Economy.Commit, and notifies the holders of its accounts.
@@ -58,7 +59,8 @@ func (n *notifier) notifyHolders(holders []economy.Holder, record *meridianv1.Tr
 		}
 		added := Notification{Session: holder.Session, Account: holder.Account, Position: ordering.Position{Timestamp: record.Timestamp, TransactionID: record.TransactionId}}
 		if sizeBytes := n.message.SizeVT(); sizeBytes <= maxNotificationBytes {
-			added.Body = make([]byte, sizeBytes)
+			n.body = slices.Grow(n.body[:0], sizeBytes)
+			added.Body = n.body[:sizeBytes]
 			// Only a message with a nested message of another library can fail to marshal.
 			_, _ = n.message.MarshalToSizedBufferVT(added.Body)
 		}

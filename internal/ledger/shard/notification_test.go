@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -10,7 +11,10 @@ import (
 func (c *testCluster) collectNotifications() *[]Notification {
 	var collected []Notification
 	for _, s := range c.shards {
-		s.notifier.notify = func(added Notification) { collected = append(collected, added) }
+		s.notifier.notify = func(added Notification) {
+			added.Body = bytes.Clone(added.Body)
+			collected = append(collected, added)
+		}
 	}
 	return &collected
 }

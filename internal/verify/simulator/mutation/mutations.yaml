@@ -518,7 +518,7 @@
   expected_violation: "checker: notifications"
   target: ledger
   file: internal/cluster/notification/log.go
-  original: "n.IsSessionEnd() || !source.HasReservations(n.Account)"
+  original: "n.isSessionEnd() || !source.HasReservations(n.Account)"
   mutated: "true"
 - name: new-log-hides-its-gap
   expected_violation: "neither its notification nor a gap"
