@@ -68,7 +68,9 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 				if pending.sendSuccess(); call.expectCommit().attemptCount != 1 {
 					t.Error("the pending call was sent again")
 				}
-				waitUntil(t, "the end of the first connection", func() bool { return c.nodes[0].closedCount.Load() == 1 })
+				waitUntil(t, "the end of each connection to the first node", func() bool {
+					return c.nodes[0].closedCount.Load() == c.nodes[0].connectionCount.Load()
+				})
 				if first, second := c.nodes[0].listFollowers()[0], c.nodes[1].listFollowers()[0]; !first.GetFollowCluster().EqualVT(second.GetFollowCluster()) {
 					t.Errorf("requests {%v} and {%v}, expected one client_key", first.Request, second.Request)
 				}
