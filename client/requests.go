@@ -51,10 +51,9 @@ func NewPlaceOrder(actor Party, order *meridianv1.PlaceOrder) *meridianv1.Reques
 	return NewAction(actor, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
-// NewCancelOrders returns a request that cancels open orders of actor in the book of commodity.
+// NewCancelOrders returns a request that cancels open orders of actor in the global book of commodity.
 func NewCancelOrders(actor Party, commodity uint32, orderIDs ...uint64) *meridianv1.Request {
-	cancellation := &meridianv1.CancelOrders{Commodity: commodity, OrderIds: orderIDs}
-	return NewAction(actor, &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: cancellation}})
+	return NewCancelOrdersInMarket(actor, 0, commodity, orderIDs...)
 }
 
 // NewAmendOrder returns a request that changes an open order of actor.

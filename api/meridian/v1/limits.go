@@ -3,3 +3,6 @@ package meridianv1
 
 // MaxOperationCount limits Transaction.operations. The SDK's builders check it, and docs/limits.md lists the other limits.
 const MaxOperationCount = 1000
+
+// MaxMarketPageSize limits BookQuery.market_limit.
+const MaxMarketPageSize = 4096

@@ -21,7 +21,7 @@ const (
 	MaxOrderPageSize        = 20_000
 	MaxBookDepth            = 100
 	MaxCandleCount          = 240
-	MaxMarketPageSize       = 4096
+	MaxMarketPageSize       = meridianv1.MaxMarketPageSize
 	MaxHistoryPageSize      = 1000
 	MaxRequestBytes         = 2 << 20
 	// MaxSessionTimeoutMilliseconds bounds the time for which the leases of a dead instance, or of a revoked credential, last.

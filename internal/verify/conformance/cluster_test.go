@@ -44,6 +44,7 @@ func TestCluster(t *testing.T) {
 			"unknown outcomes": c.testUnknownOutcomes,
 			"handoff":          c.testHandoff,
 			"replaced session": c.testReplacedSession,
+			"regional markets": c.testRegionalMarkets,
 			"pages":            c.testPages,
 			"notifications":    c.testNotifications,
 		} {

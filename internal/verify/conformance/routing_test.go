@@ -72,6 +72,7 @@ func TestCallGoesToTheLeaderOfItsSlot(t *testing.T) {
 				newGrant(client.Party{Account: key}):                                                     getLeader(slot),
 				client.NewRead(nil, &meridianv1.AccountQuery{Account: key}):                              getLeader(slot),
 				client.NewRead(&meridianv1.BookQuery{Commodity: uint32(key)}):                            getLeader(command.BookSlot(uint32(key))),
+				client.NewReadBestPrices(uint32(key), 7):                                                 getLeader(command.MakeBookID(7, uint32(key)).Slot()),
 				{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: itemID}}}:        getLeader(slot),
 				{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: key}}}: getLeader(slot),
 				{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{}}}:       c.home,

@@ -65,6 +65,7 @@ Message build_requests() {
   order.set_price(-1);
   order.set_side(v1::SIDE_SELL);
   v1::CancelOrders cancellation;
+  cancellation.set_market(9);
   cancellation.set_commodity(1);
   cancellation.add_order_ids(2);
   cancellation.add_order_ids(3);
@@ -87,6 +88,8 @@ Message build_requests() {
       {"amend_order", encode_proto(make_amend_order(actor, amendment))},
       {"read_account", encode_proto(make_read(query))},
       {"read_book", encode_proto(make_read(book, {query}))},
+      {"best_prices", encode_proto(make_read_best_prices(4, 9))},
+      {"hangars", encode_proto(make_loot(actor, {make_hangar(1, kLargeId), make_hangar(2, 3, "a")}).take_request())},
       {"resolve", encode_proto(make_resolve(7, "0123456789abcdef"))},
       {"loot", encode_proto(make_loot(actor, {{1, 2, "a"}, {3, 4}}).take_request())},
       {"trade",

@@ -17,6 +17,10 @@ Transaction make_loot(Party player, const std::vector<Stack>& stacks) {
   return loot;
 }
 
+Stack make_hangar(std::uint32_t type, std::uint64_t location, const std::string& game_attributes) {
+  return {type, 1, "location=" + std::to_string(location) + (game_attributes.empty() ? "" : ";") + game_attributes};
+}
+
 Transaction make_trade(const Offer& first, const Offer& second) {
   Transaction trade(first.party, "trade");
   trade.add_party(second.party);

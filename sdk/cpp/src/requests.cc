@@ -74,6 +74,15 @@ v1::Request make_read(v1::BookQuery book, std::vector<v1::AccountQuery> accounts
   return request;
 }
 
+v1::Request make_read_best_prices(std::uint32_t commodity, std::uint32_t first_market) {
+  constexpr std::uint32_t kMaxMarketPageSize = 4096;
+  v1::BookQuery book;
+  book.set_commodity(commodity);
+  book.set_market(first_market);
+  book.set_market_limit(kMaxMarketPageSize);
+  return make_read(std::move(book));
+}
+
 v1::Request make_resolve(std::uint64_t actor, std::string request_id) {
   v1::Request request;
   request.mutable_resolve_request()->set_actor(actor);

@@ -20,10 +20,12 @@ namespace Meridian.Conformance
                 ["return"] = Requests.MakeReturn(Actor, 1, 2),
                 ["release"] = Requests.MakeRelease(Actor),
                 ["place_order"] = Requests.MakePlaceOrder(Actor, new() { Price = -1, Side = V1.Side.Sell }),
-                ["cancel_orders"] = Requests.MakeCancelOrders(Actor, new() { Commodity = 1, OrderIds = { 2, 3 } }),
+                ["cancel_orders"] = Requests.MakeCancelOrders(Actor, new() { Market = 9, Commodity = 1, OrderIds = { 2, 3 } }),
                 ["amend_order"] = Requests.MakeAmendOrder(Actor, new() { Price = 2 }),
                 ["read_account"] = Requests.MakeRead(null, query),
                 ["read_book"] = Requests.MakeRead(new() { Commodity = 4 }, query),
+                ["best_prices"] = Requests.MakeReadBestPrices(4, 9),
+                ["hangars"] = Mechanics.MakeLoot(Actor, Mechanics.MakeHangar(1, 0xBFFF_FFFF_FFFF_FFFF), Mechanics.MakeHangar(2, 3, Encode("a"))).Request,
                 ["resolve"] = Requests.MakeResolve(7, Encode("0123456789abcdef")),
                 ["loot"] = Mechanics.MakeLoot(Actor, new(1, 2, Encode("a")), new(3, 4)).Request,
                 ["trade"] = Mechanics.MakeTrade(

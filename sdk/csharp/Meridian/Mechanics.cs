@@ -1,4 +1,7 @@
 using System.Collections.Generic;
+using System.Globalization;
+using System.Linq;
+using System.Text;
 
 namespace Meridian
 {
@@ -59,6 +62,16 @@ namespace Meridian
             var loot = new Transaction(player, "loot");
             foreach (ItemStack stack in stacks) loot.MintItem(stack, new Destination(player.Account));
             return loot;
+        }
+
+        /// <summary>
+        /// Returns a container to mint at the top level of an account. It is at <paramref name="location"/>, and so is everything inside it.
+        /// <paramref name="gameAttributes"/> follow the location in its attributes.
+        /// </summary>
+        public static ItemStack MakeHangar(uint type, ulong location, params byte[] gameAttributes)
+        {
+            string prefix = "location=" + location.ToString(CultureInfo.InvariantCulture) + (gameAttributes.Length == 0 ? "" : ";");
+            return new ItemStack(type, 1, Encoding.ASCII.GetBytes(prefix).Concat(gameAttributes).ToArray());
         }
 
         /// <summary>Exchanges two offers. The party of <paramref name="first"/> is the actor.</summary>

@@ -22,6 +22,8 @@ namespace Meridian
     /// <summary>Builders of the requests other than transactions.</summary>
     public static class Requests
     {
+        private const uint MaxMarketPageSize = 4096;
+
         private static readonly RandomNumberGenerator RandomSource = RandomNumberGenerator.Create();
 
         /// <summary>Returns a new UUIDv7. Use it to store an ID before its action is submitted.</summary>
@@ -65,6 +67,13 @@ namespace Meridian
         /// <summary>Reads <paramref name="book"/>, unless it is null, and <paramref name="accounts"/> at one instant.</summary>
         public static V1.Request MakeRead(V1.BookQuery? book, params V1.AccountQuery[] accounts) =>
             new() { Read = new() { Book = book, Accounts = { accounts } } };
+
+        /// <summary>
+        /// Reads the best bid and ask of a commodity in the markets from <paramref name="firstMarket"/> on, at one instant.
+        /// If the result's NextMarket is not 0, it is the first market of the next page.
+        /// </summary>
+        public static V1.Request MakeReadBestPrices(uint commodity, uint firstMarket = 0) =>
+            MakeRead(new() { Commodity = commodity, Market = firstMarket, MarketLimit = MaxMarketPageSize });
 
         /// <summary>Asks for the result of an action, and closes <paramref name="requestId"/> if there is none.</summary>
         public static V1.Request MakeResolve(ulong actor, byte[] requestId) => new() { ResolveRequest = new() { Actor = actor, RequestId = requestId } };

@@ -8,6 +8,10 @@ namespace meridian {
 // Mints stacks into the account of player.
 Transaction make_loot(Party player, const std::vector<Stack>& stacks);
 
+// Returns a container to mint at the top level of an account. It is at location, and so is everything inside it.
+// game_attributes follow the location in its attributes.
+Stack make_hangar(std::uint32_t type, std::uint64_t location, const std::string& game_attributes = {});
+
 // What one party of a trade gives.
 struct Offer {
   Party party{};

@@ -47,6 +47,9 @@ v1::Request make_amend_order(Party actor, v1::AmendOrder amendment);
 // These read one account, and accounts with a book at one instant.
 v1::Request make_read(v1::AccountQuery account);
 v1::Request make_read(v1::BookQuery book, std::vector<v1::AccountQuery> accounts = {});
+// Reads the best bid and ask of commodity in the markets from first_market on, at one instant. If the result's next_market is
+// not 0, it is the first_market of the next page.
+v1::Request make_read_best_prices(std::uint32_t commodity, std::uint32_t first_market = 0);
 
 // Asks for the result of an action, and closes request_id if there is none.
 v1::Request make_resolve(std::uint64_t actor, std::string request_id);
