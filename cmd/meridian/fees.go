@@ -17,6 +17,7 @@ func newSetFeesCommand() *cobra.Command {
 		}
 		return client.NewSetBookFees(command.ReservedAccount, setting)
 	}}.build()
+	addMarketFlag(built, &setting.Market)
 	flags := built.Flags()
 	flags.Uint32Var(&setting.Fees.SaleRatePpm, "sale-rate-ppm", 0, "the seller's fee, in millionths of a fill's value (10000 is 1%)")
 	flags.Uint32Var(&setting.Fees.BrokerRatePpm, "broker-rate-ppm", 0, "the fee for a resting order, in millionths of its value")

@@ -98,14 +98,14 @@ func (p *argumentParser) takeRequestID() []byte {
 func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "inspect",
-		Short:   "Show an account, item, lease, request or book",
+		Short:   "Show an account, item, lease, request, book or prices",
 		Example: "  meridian inspect account 42\n  meridian inspect book 34 --json",
 		Args:    cobra.NoArgs,
 		RunE:    printHelp,
 	}
-	var limit uint32
+	var limit, market uint32
 	var afterItemID uint64
-	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most wallets, orders, items, transactions, price levels or candles to show")
+	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most wallets, orders, items, transactions, price levels, candles or markets to show")
 	account := requestCommand{"account ACCOUNT", "Show an account's wallets, lease, orders and items", 1, func(p *argumentParser) *meridianv1.Request {
 		return client.NewRead(nil, &meridianv1.AccountQuery{
 			Account: p.takeAccount(), Wallets: true, Status: true, Orders: true, ItemLimit: getItemLimit(limit), AfterItemId: afterItemID,
@@ -113,9 +113,10 @@ func newInspectCommand() *cobra.Command {
 	}}.buildWithLimit((*client.Client).Call, &limit)
 	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
 	book := requestCommand{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *meridianv1.Request {
-		return client.NewRead(newBookQuery(p.takeCommodity(), limit))
+		return client.NewRead(newBookQuery(market, p.takeCommodity(), limit))
 	}}.buildWithLimit((*client.Client).Call, &limit)
-	command.AddCommand(account, book, newProvenanceCommand(&limit), newDescendantsCommand(&limit))
+	addMarketFlag(book, &market)
+	command.AddCommand(account, book, newPricesCommand(&limit), newProvenanceCommand(&limit), newDescendantsCommand(&limit))
 	for _, subcommand := range []requestCommand{
 		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *meridianv1.Request {
 			return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: p.takeAccount(), Limit: limit}}}

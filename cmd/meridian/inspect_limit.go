@@ -19,8 +19,8 @@ func getItemLimit(limit uint32) uint32 {
 }
 
 // newBookQuery asks for one more level and candle than limit, where the API allows that, so that truncateLists detects longer lists.
-func newBookQuery(commodity, limit uint32) *meridianv1.BookQuery {
-	query := &meridianv1.BookQuery{Commodity: commodity, Depth: limit, CandleCount: limit + 1}
+func newBookQuery(market, commodity, limit uint32) *meridianv1.BookQuery {
+	query := &meridianv1.BookQuery{Market: market, Commodity: commodity, Depth: limit, CandleCount: limit + 1}
 	if limit < command.MaxBookDepth {
 		query.Depth++
 	}

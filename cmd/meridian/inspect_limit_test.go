@@ -28,7 +28,7 @@ func TestInspectLimitBoundsEveryListAndReportsTruncation(t *testing.T) {
 		{"account 42", "wallets", "balance", accountLimits},
 		{"account 42", "orders", "order_id", accountLimits},
 		{"account 42", "items", "contents_version", accountLimits},
-		{"book 34", "bids", "price", []int{1, 2, 100}},
+		{"book 34", "bids", "order_count", []int{1, 2, 100}},
 	} {
 		marker := regexp.MustCompile("has_more_" + list.name + `"?: true`)
 		for _, limit := range list.limits {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 // newSupportCommands returns the commands that stop and resume accounts, books and sessions.
 func newSupportCommands() []*cobra.Command {
 	var note string
+	var market uint32
 	freeze := func(frozen bool) func(*argumentParser) *meridianv1.Request {
 		return func(p *argumentParser) *meridianv1.Request {
 			body := &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: frozen, Note: note}}
@@ -24,7 +26,7 @@ func newSupportCommands() []*cobra.Command {
 	}
 	halt := func(halted bool) func(*argumentParser) *meridianv1.Request {
 		return func(p *argumentParser) *meridianv1.Request {
-			body := &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: p.takeCommodity(), Halted: halted, Note: note}}
+			body := &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Market: market, Commodity: p.takeCommodity(), Halted: halted, Note: note}}
 			return client.NewAction(client.Party{Account: command.ReservedAccount}, &meridianv1.Action{Body: body})
 		}
 	}
@@ -40,6 +42,9 @@ func newSupportCommands() []*cobra.Command {
 			return callUntilResult(ctx, ledger, request, built.ErrOrStderr())
 		})
 		built.Flags().StringVar(&note, "note", "", "the reason, which the history keeps with the operator's name")
+		if strings.HasSuffix(subcommand.use, "COMMODITY") {
+			addMarketFlag(built, &market)
+		}
 		commands = append(commands, built)
 	}
 	return append(commands, requestCommand{"revoke-session LOCATION", "Revoke a location's session and all its leases", 1, func(p *argumentParser) *meridianv1.Request {

@@ -1,5 +1,5 @@
 // Describes the effects of a transaction in words. history.proto defines the fields of each type.
-import { createButton, createElement, createLink } from "./elements.js";
+import { createBookLink, createButton, createElement, createLink } from "./elements.js";
 import { formatBytes, formatEnum, formatInteger, formatTime } from "./format.js";
 
 /** @typedef {import("./api.js").Message} Message */
@@ -63,7 +63,7 @@ function formatField(effect, field) {
   switch (field) {
     case "account": case "counterparty": return [createLink("account", value)];
     case "item_id": case "related_item_id": case "container_id": return [createLink("item", value)];
-    case "commodity": return [createLink("book", value)];
+    case "commodity": return [createBookLink(effect)];
     case "amount": case "quantity": case "price": return [formatInteger(value)];
     case "attributes": return [formatBytes(value)];
     case "expire_time": return [formatTime(value)];

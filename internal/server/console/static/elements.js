@@ -92,6 +92,16 @@ export function createLink(view, id) {
   return id ? createElement("a", { href: `#${view}/${id}` }, String(id)) : "";
 }
 
+/** Returns the text that follows "book". @param {{commodity?: number | string, market?: number | string}} book */
+export function formatBook({ commodity, market }) {
+  return market ? `${commodity} of market ${market}` : String(commodity);
+}
+
+/** @param {{commodity?: number | string, market?: number | string}} book */
+export function createBookLink({ commodity, market }, text = formatBook({ commodity, market })) {
+  return createElement("a", { href: `#book/${commodity}${market ? `/${market}` : ""}` }, text);
+}
+
 /** Shows the view at fragment with new data, also if it is the present one. @param {string} fragment */
 export function openView(fragment) {
   if (fragment !== location.hash) {

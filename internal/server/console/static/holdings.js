@@ -1,7 +1,7 @@
 // The account and item views.
 import { callLedger, findInLedger } from "./api.js";
 import { describeEffect } from "./effects.js";
-import { createElement, createFigure, createForm, createLink, createNoRecord, createRow, createSection, formatFragment, openView } from "./elements.js";
+import { createBookLink, createElement, createFigure, createForm, createLink, createNoRecord, createRow, createSection, formatFragment, openView } from "./elements.js";
 import { convertToTimestamp, formatBytes, formatEnum, formatError, formatInteger, formatTime, parseID, parseTime } from "./format.js";
 import { createRecordTable, createTransactionLink } from "./records.js";
 import { createPagedTable, createTable, splitIntoPages } from "./tables.js";
@@ -30,12 +30,12 @@ function createItemTable(account) {
 }
 
 /** @param {Message} book A BookView. */
-function listOrderRows({ commodity, orders = [], payable_money: money, payable_quantity: quantity }) {
+function listOrderRows({ commodity, market, orders = [], payable_money: money, payable_quantity: quantity }) {
   const rows = orders.map((/** @type {Message} */ order) => [
-    createLink("book", commodity), formatEnum(order.side, "SIDE_"), formatInteger(order.price), formatInteger(order.remaining_quantity),
+    createBookLink({ commodity, market }), formatEnum(order.side, "SIDE_"), formatInteger(order.price), formatInteger(order.remaining_quantity),
     order.expire_time ? formatTime(order.expire_time) : "", order.id,
   ]);
-  return money || quantity ? [...rows, [createLink("book", commodity), `awaits ${formatInteger(money)} money`, "", formatInteger(quantity), "", ""]] : rows;
+  return money || quantity ? [...rows, [createBookLink({ commodity, market }), `awaits ${formatInteger(money)} money`, "", formatInteger(quantity), "", ""]] : rows;
 }
 
 /** @param {string} account */

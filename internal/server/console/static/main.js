@@ -13,13 +13,13 @@ import { renderSupply } from "./supply.js";
 
 const refreshIntervalMs = 1000, staleAgeMs = 4000, nodeListIntervalMs = 30000, statusLineIntervalMs = 250, maxNodeLinkCount = 5;
 
-/** renderLive runs every second, and renderOnce at each visit. @type {Record<string, {renderLive?: Render, renderOnce?: Render, idLabel?: string}>} */
+/** renderLive runs every second, and renderOnce at each visit. @type {Record<string, {renderLive?: Render, renderOnce?: Render, idLabel?: string, scopeLabel?: string}>} */
 const views = {
   cluster: { renderLive: renderCluster },
   account: { renderOnce: renderAccount, idLabel: "Account ID" },
   item: { renderOnce: renderItem, idLabel: "Item ID" },
   transaction: { renderOnce: renderTransaction },
-  book: { renderLive: renderBook, renderOnce: renderBookHistory, idLabel: "Commodity" },
+  book: { renderLive: renderBook, renderOnce: renderBookHistory, idLabel: "Commodity", scopeLabel: "Market (empty: global)" },
   supply: { renderOnce: renderSupply },
 };
 
@@ -138,14 +138,15 @@ function showView(signInError = "") {
     return;
   }
   const [path, query] = fragment.split("?"), [requestedName, ...parameters] = path.split("/").map(decodeParameter);
-  const name = Object.hasOwn(views, requestedName) ? requestedName : "cluster", { renderLive, renderOnce, idLabel } = views[name];
+  const name = Object.hasOwn(views, requestedName) ? requestedName : "cluster", { renderLive, renderOnce, idLabel, scopeLabel } = views[name];
   const options = Object.fromEntries(new URLSearchParams(query));
   document.title = `${[name, ...parameters.slice(0, 1)].join(" ")} · Meridian`;
   for (const link of document.querySelectorAll("header nav a")) {
     link.toggleAttribute("aria-current", link.getAttribute("href") === `#${name}`);
   }
   if (idLabel) {
-    main.append(createForm({ id: idLabel }, { id: parameters[0] }, "Open", ({ id }) => openView(`#${name}/${encodeURIComponent(id)}`)));
+    main.append(createForm({ id: idLabel, ...(scopeLabel && { scope: scopeLabel }) }, { id: parameters[0], scope: parameters[1] }, "Open", ({ id, scope }) => (
+      openView(`#${name}/${encodeURIComponent(id)}${scope ? `/${encodeURIComponent(scope)}` : ""}`))));
   }
   visit.isLive = Boolean(renderLive);
   for (const render of idLabel && !parameters[0] ? [] : [renderLive, renderOnce]) {

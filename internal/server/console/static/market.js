@@ -1,15 +1,15 @@
 // The view of a book.
 import { callLedger } from "./api.js";
 import { createChart } from "./chart.js";
-import { createFigure, createLink, createNoRecord, createNote, createRow } from "./elements.js";
+import { createBookLink, createFigure, createLink, createNoRecord, createNote, createRow, formatBook } from "./elements.js";
 import { formatInteger, formatMinute, parseID } from "./format.js";
 import { createRecordTable } from "./records.js";
 import { createTable } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
 
-// Both are the most that a read returns.
-const maxDepth = 100, maxCandleCount = 240;
+// The first two are the most that a read returns.
+const maxDepth = 100, maxCandleCount = 240, maxMarketCount = 200;
 const minuteMs = 60000, minChartMinuteCount = 15;
 
 /** @param {string} label @param {string} className @param {Message[]} levels @param {(price: string) => number} getX @returns {import("./chart.js").Line} */
@@ -70,20 +70,41 @@ function createFeeTable(fees) {
 }
 
 /** @param {string[]} parameters */
-export async function renderBook([id]) {
-  const commodity = parseID("Commodity", id, 32);
+function parseBook([commodity, market = ""]) {
+  return { commodity: parseID("Commodity", commodity, 32), market: /^0*$/.test(market) ? undefined : parseID("Market", market, 32) };
+}
+
+/** Returns no table for a commodity that only the global market trades. @param {string} commodity */
+async function createPriceTables(commodity) {
+  // A cluster that has not finalized its upgrade refuses market_limit, and has no regional market.
+  const read = await callLedger({ read: { book: { commodity, market_limit: maxMarketCount } } })
+    .catch((error) => (/finalize-upgrade/.test(error.message) ? {} : Promise.reject(error)));
+  /** @type {{best_prices?: Message[], next_market?: number}} */
+  const { best_prices: prices = [], next_market: nextMarket } = /** @type {Message} */ (read).read?.book ?? {};
+  const formatLevel = (/** @type {Message | undefined} */ level) => (level ? [formatInteger(level.price), formatInteger(level.quantity)] : ["", ""]);
+  const rows = prices.map(({ market, bid, ask, halted }) => (
+    [createBookLink({ commodity, market }, String(market ?? "global")), ...formatLevel(bid), ...formatLevel(ask), halted ? "Halted" : "Trading"]));
+  return prices.some(({ market }) => market) ? [createTable("Best prices by market", ["Market", "Bid", "Bid quantity", "Ask", "Ask quantity", "State"], rows,
+    createNote(nextMarket ? `Only the first ${maxMarketCount} markets are read. The next is ${nextMarket}.` : ""))] : [];
+}
+
+/** @param {string[]} parameters */
+export async function renderBook(parameters) {
+  const book = parseBook(parameters);
   /** @type {{bids?: Message[], asks?: Message[], candles?: Message[], halted?: boolean, fees?: Message}} */
-  const { bids = [], asks = [], candles = [], halted, fees } = (await callLedger({ read: { book: { commodity, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
-  if (bids.length + asks.length + candles.length === 0 && !halted && !fees && !(await callLedger({ list_history: { commodity, limit: 1 } })).history?.records) {
-    return [createNoRecord(`Book ${commodity} has never had a resting order or a trade.`)];
+  const { bids = [], asks = [], candles = [], halted, fees } = (await callLedger({ read: { book: { ...book, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
+  const priceTables = await createPriceTables(book.commodity);
+  if (bids.length + asks.length + candles.length === 0 && !halted && !fees && !(await callLedger({ list_history: { ...book, limit: 1 } })).history?.records) {
+    return [createNoRecord(`Book ${formatBook(book)} has never had a resting order or a trade.`), ...priceTables];
   }
   const formatPrice = (/** @type {string | undefined} */ price) => (price ? formatInteger(price) : "None");
   return [
     createRow(
-      createFigure(`Book ${commodity}`, halted ? "Halted" : "Trading", halted ? "bad" : "good"), createFigure("Best bid", formatPrice(bids[0]?.price)),
+      createFigure(`Book ${formatBook(book)}`, halted ? "Halted" : "Trading", halted ? "bad" : "good"), createFigure("Best bid", formatPrice(bids[0]?.price)),
       createFigure("Best ask", formatPrice(asks[0]?.price)), createFigure("Last price", formatPrice(candles.at(-1)?.close)),
     ),
     createFeeTable(fees),
+    ...priceTables,
     createCandleCharts(candles),
     createRow(
       createDepthChart(bids, asks),
@@ -95,6 +116,6 @@ export async function renderBook([id]) {
 }
 
 /** @param {string[]} parameters */
-export async function renderBookHistory([id]) {
-  return [createRecordTable("History of the book, newest first", "list_history", { commodity: parseID("Commodity", id, 32) }).section];
+export async function renderBookHistory(parameters) {
+  return [createRecordTable("History of the book, newest first", "list_history", parseBook(parameters)).section];
 }
