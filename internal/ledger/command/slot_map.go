@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -12,7 +13,7 @@ type ShardRange struct {
 	Slots SlotRange
 }
 
-// SlotMap assigns every slot to a shard. It is immutable; a split makes a new one with a higher Version.
+// SlotMap assigns every slot to a shard. It is immutable; a split or a merge makes a new one with a higher Version.
 type SlotMap struct {
 	Version uint64
 	// Ranges is in slot order, with one element for each shard.
@@ -42,6 +43,13 @@ func (m *SlotMap) FindSlots(shard ShardID) (SlotRange, bool) {
 		}
 	}
 	return SlotRange{}, false
+}
+
+// IsRetired reports whether shard was merged into another. Each new shard has the highest ID so far, so one that is not listed
+// and has a lower ID than another has ended.
+func (m *SlotMap) IsRetired(shard ShardID) bool {
+	_, isListed := m.FindSlots(shard)
+	return shard != 0 && !isListed && slices.ContainsFunc(m.Ranges, func(listed ShardRange) bool { return listed.Shard > shard })
 }
 
 // Append appends the encoding of the map to buffer.

@@ -132,7 +132,10 @@ func (m *Market) rebuildQueues() {
 	for index := range m.queues {
 		entries = append(entries, m.queues[index].getEntries()...)
 	}
-	slices.SortFunc(entries, func(left, right queuedPayable) int { return cmp.Compare(left.sequence, right.sequence) })
+	// Books from the two parents of a merge may have equal sequence numbers.
+	slices.SortFunc(entries, func(left, right queuedPayable) int {
+		return cmp.Or(cmp.Compare(left.sequence, right.sequence), cmp.Compare(left.book.id, right.book.id))
+	})
 	lastRange := slices.MaxFunc(m.slotMap.Ranges, func(left, right command.ShardRange) int { return cmp.Compare(left.Shard, right.Shard) })
 	m.queues, m.setAside = make([]payableQueue, lastRange.Shard+1), payableQueue{}
 	for _, entry := range entries {

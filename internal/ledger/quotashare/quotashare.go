@@ -112,6 +112,23 @@ func (t *Table) removeLeases(credentialID uint64, isRemoved func(lease) bool) {
 	}
 }
 
+// AddLeases takes the leases of the credentials that isOwned accepts from other, whose time is lagMs behind that of t.
+func (t *Table) AddLeases(other *Table, lagMs uint64, isOwned func(credentialID uint64) bool) {
+	if other.sweepMs == 0 {
+		return
+	}
+	if t.sweepMs = max(t.sweepMs, other.sweepMs+lagMs); t.leases == nil {
+		t.leases = map[uint64][]lease{}
+	}
+	for credentialID, leases := range other.leases {
+		for _, held := range leases {
+			if held.expiryMs += lagMs; isOwned(credentialID) {
+				t.leases[credentialID] = append(t.leases[credentialID], held)
+			}
+		}
+	}
+}
+
 // Append appends the table, or nothing if it has never been used.
 func (t *Table) Append(buffer []byte) []byte {
 	if t.sweepMs == 0 {

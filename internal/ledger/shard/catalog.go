@@ -116,10 +116,10 @@ func (m *catalogManager) setRules(rules *catalog.Rules) {
 	m.confirmedSlots, m.requestedShards = slotSet{}, nil
 }
 
-// mergeFrom takes over the catalog of a shard that is merged into this one.
+// mergeFrom takes over the catalog of a parent of a Merge, which has no undecided vote. Like read, it precedes the opening of the economy.
 func (m *catalogManager) mergeFrom(other *catalogManager) {
 	if other.rules.Version() > m.rules.Version() {
-		m.setRules(other.rules)
+		m.rules, m.installClock = other.rules, other.installClock
 	}
 	m.enforcedVersion = max(m.enforcedVersion, other.enforcedVersion)
 }

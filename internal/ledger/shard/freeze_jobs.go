@@ -173,6 +173,15 @@ func (j *freezeJobs) abandonRounds() {
 	}
 }
 
+// abandonRoundsOf stops waiting for the answers of the shard retired.
+func (j *freezeJobs) abandonRoundsOf(retired command.ShardID) {
+	for _, job := range j.byKey {
+		if index := slices.Index(job.unconfirmed, retired); index >= 0 {
+			job.isIncomplete, job.unconfirmed = true, slices.Delete(job.unconfirmed, index, index+1)
+		}
+	}
+}
+
 // continueFreezeJobs starts the queued rounds that fit into the entry.
 func (m *freezeManager) continueFreezeJobs() {
 	for cost := 0; cost < maxFreezeCost && len(m.jobs.queue) > 0; {

@@ -73,6 +73,12 @@ const (
 	messageFenceBatch messageType = 27
 	// messageFenceBatchConfirmed returns those of them that were in force at once. Each of the others gets a messageFenceConfirmed.
 	messageFenceBatchConfirmed messageType = 28
+	// messageMergeRequest carries the slots of the upper parent of the Merge whose ID is its subject.
+	messageMergeRequest messageType = 30
+	// messageMergeAnswer answers that with whether the lower parent has frozen.
+	messageMergeAnswer messageType = 31
+	// messageMerged is the first message of a merged shard. It carries the slot map, and a final packet of each parent.
+	messageMerged messageType = 32
 	// messageCatalog carries an encoded meridianv1.Catalog, whose version is its subject.
 	messageCatalog messageType = 40
 	// messageCatalogConfirmed answers that with the sender's version as its subject, and its slots.
@@ -119,6 +125,9 @@ var messageRoles = [256]messageRole{
 	messageSlotMapRequest:      usesNoFragment,
 	messageFenceBatch:          usesNoFragment,
 	messageFenceBatchConfirmed: usesNoFragment,
+	messageMergeRequest:        usesNoFragment,
+	messageMergeAnswer:         usesNoFragment,
+	messageMerged:              usesNoFragment,
 	messageCatalog:             usesNoFragment,
 	messageCatalogConfirmed:    usesNoFragment,
 }
@@ -128,8 +137,11 @@ func (s *sharedState) beginMessage(kind messageType, subject uint64, timestamp i
 	return codec.AppendFixed64(codec.AppendUint(append(s.scratch.message[:0], byte(kind)), subject), uint64(timestamp))
 }
 
-// sendMessage sends a message that beginMessage started.
+// sendMessage sends a message that beginMessage started, unless destination was merged.
 func (s *sharedState) sendMessage(destination command.ShardID, message []byte) {
+	if s.isUnreachable(destination) {
+		return
+	}
 	if len(message) > s.limits.MaxMessageBytes && s.entryVersion >= command.EntryVersion3 {
 		s.sendParts(destination, message)
 		return
@@ -202,6 +214,12 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
 			s.splits.adoptSlotMap(slotMap)
 		}
+	case messageMergeRequest:
+		s.merges.handleMergeRequest(source, subject, readSlotRange(&reader))
+	case messageMergeAnswer:
+		s.merges.handleMergeAnswer(subject, reader.Bool())
+	case messageMerged:
+		s.handleMerged(&reader)
 	case messagePart:
 		s.handlePart(source, int(subject), reader.Rest())
 	case messageReadConfirmed:

@@ -17,7 +17,7 @@ func readPrepareHeader(reader *codec.Reader) (isSole bool, lastSlot command.Slot
 // others, which this fragment may be waiting for.
 func (t *transactionProtocol) handlePrepare(kind messageType, transactionID uint64, reader *codec.Reader) {
 	isSole, lastSlot := readPrepareHeader(reader)
-	if lastSlot != t.slots.Last || t.splits.split != nil {
+	if lastSlot != t.slots.Last || t.splits.isDraining() {
 		t.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", t.id))
 		return
 	}

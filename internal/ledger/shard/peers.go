@@ -51,6 +51,8 @@ func (m *peerMonitor) checkPeers(f *fragment) *meridianv1.Error { return m.findI
 func (m *peerMonitor) checkPeer(shard command.ShardID) *meridianv1.Error {
 	if m.splits.split != nil {
 		return newUnavailableError("shard %d is splitting", m.id)
+	} else if m.splits.isDraining() {
+		return newUnavailableError("shard %d is merging", m.id)
 	}
 	if refusal := m.checkSilence(shard); refusal != nil {
 		return refusal

@@ -80,6 +80,13 @@ func (m *sessionManager) extendFences(added command.ShardID) {
 	}
 }
 
+// excuseShard stops waiting for the confirmations of retired. It follows extendFences for the shard that has its slots.
+func (m *sessionManager) excuseShard(retired command.ShardID) {
+	for _, state := range m.table.byLocation {
+		state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == retired })
+	}
+}
+
 func (m *sessionManager) makeFence(state *session) pendingFence {
 	return pendingFence{source: m.id, location: state.location, opened: state.opened, revoked: state.revoked}
 }

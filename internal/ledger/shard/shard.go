@@ -91,6 +91,7 @@ type Shard struct {
 	feeBooks     feeBookIndexer
 	catalogs     catalogManager
 	splits       splitter
+	merges       merger
 	lookahead    Lookahead
 
 	partialMessages    partialMessages
@@ -146,8 +147,9 @@ func newShard(config Config) *Shard {
 	s.feeBooks = feeBookIndexer{sharedState: shared, nextSlot: command.SlotCount, fragments: &s.fragments, splits: &s.splits}
 	s.splits = splitter{
 		sharedState: shared, fragments: &s.fragments, peers: &s.peers, settlements: &s.settlements, sessions: &s.sessions,
-		fences: &s.fences, feeBooks: &s.feeBooks,
+		fences: &s.fences, feeBooks: &s.feeBooks, freezes: &s.freezes, merges: &s.merges,
 	}
+	s.merges = merger{sharedState: shared, fragments: &s.fragments, fences: &s.fences, splits: &s.splits}
 	s.lookahead.shard = s
 	return s
 }
@@ -187,6 +189,9 @@ func Open(config Config) (*Shard, error) {
 
 // BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
+	if s.IsFrozen() {
+		return
+	}
 	if s.entryVersion = version; version < command.EntryVersion4 {
 		s.feeBooks.nextSlot, s.feeBooks.indexedSlots = 0, nil
 	}
@@ -196,6 +201,9 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.readBudget.entryBytes, s.moveBudget.entryBytes, s.transactions.entryReads = 0, 0, entryReads{}
 	s.releaseLargeScratch()
 	s.fragments.prefetchFreePlans()
+	if s.merges.phase == mergeCombined {
+		s.startMergedShard()
+	}
 	s.books.expireOrders()
 }
 
@@ -206,7 +214,7 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	switch c := &f.command; {
 	case err != nil:
 		s.fail(fmt.Errorf("logged command: %w", err))
-	case !s.slots.Contains(c.Slot):
+	case !s.OwnsSlot(c.Slot):
 		if waiter != 0 {
 			s.observer.Redirect(waiter)
 		}
@@ -246,6 +254,9 @@ func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 // ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards. It returns
 // channel.ErrUnsentMessage for a packet that it ignores. Any other error is a Failure.
 func (s *Shard) ApplyPacket(packet []byte) error {
+	if source, _, _ := channel.PeekPacketHeader(packet); s.isUnreachable(source) {
+		return nil
+	}
 	if s.entryVersion >= command.EntryVersion4 {
 		s.channels.RecordRoundTrip(packet)
 	}
@@ -272,7 +283,9 @@ func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s
 
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
-	s.lookahead.reset()
+	if s.lookahead.reset(); s.IsFrozen() {
+		return
+	}
 	s.freezes.continueFreezeJobs()
 	s.settlements.continueSettlements()
 	s.fences.completeFences()
@@ -280,6 +293,7 @@ func (s *Shard) EndEntry() {
 	s.catalogs.confirmCatalog()
 	s.splits.announceShard()
 	s.splits.continueSplit()
+	s.merges.continueMerge()
 	s.economy.Trim()
 	s.market.Trim()
 }

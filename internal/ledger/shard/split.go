@@ -50,7 +50,7 @@ func (s *splitter) startSplit(encoded []byte) {
 		s.fail(fmt.Errorf("logged split: %w", err))
 		return
 	}
-	if s.split != nil || split.SlotMap.Version <= s.slotMap.Version {
+	if s.isDraining() || split.SlotMap.Version <= s.slotMap.Version {
 		return
 	}
 	kept, hasParent := split.SlotMap.FindSlots(s.id)
@@ -70,12 +70,17 @@ type splitter struct {
 	sessions    *sessionManager
 	fences      *fenceManager
 	feeBooks    *feeBookIndexer
+	freezes     *freezeManager
+	merges      *merger
 
 	// split is nil unless one is draining or taken.
 	split *Split
 	// isAnnounced is true once announceShard has run.
 	isAnnounced bool
 }
+
+// isDraining reports whether a split or a merge needs the shard to start no transaction with another.
+func (s *splitter) isDraining() bool { return s.split != nil || s.merges.isDraining() }
 
 // continueSplit takes the split if the shard has drained.
 func (s *splitter) continueSplit() {
@@ -86,7 +91,7 @@ func (s *splitter) continueSplit() {
 		s.slots, _ = s.split.SlotMap.FindSlots(s.id)
 		s.sendSlotMap(s.split.SlotMap, s.split.Child)
 		s.adoptSlotMap(s.split.SlotMap)
-	case s.elapsedMs >= s.split.deadlineMs && !s.canStillDrain():
+	case s.elapsedMs >= s.split.deadlineMs && !s.canStillDrain(s.split.deadlineMs):
 		s.split = nil
 	}
 }
@@ -121,10 +126,10 @@ func (s *splitter) announceShard() {
 	s.feeBooks.requestFeeBooks()
 }
 
-// canStillDrain reports whether a split that is past its deadline should go on. A drain takes a number of consensus rounds, whose
+// canStillDrain reports whether a drain that is past deadlineMs should go on. A drain takes a number of consensus rounds, whose
 // length the shard does not know. But unless a shard is silent, each attempt is decided or cancelled within attemptTimeoutMs.
-func (s *splitter) canStillDrain() bool {
-	return s.entryVersion >= command.EntryVersion3 && len(s.peers.blockedAccounts) == 0 && s.elapsedMs < s.split.deadlineMs+attemptTimeoutMs
+func (s *splitter) canStillDrain(deadlineMs uint64) bool {
+	return s.entryVersion >= command.EntryVersion3 && len(s.peers.blockedAccounts) == 0 && s.elapsedMs < deadlineMs+attemptTimeoutMs
 }
 
 // HasSplit reports whether a split is draining or taken.
@@ -178,6 +183,13 @@ func (s *splitter) adoptSlotMap(slotMap *command.SlotMap) {
 	for _, shardRange := range slotMap.Ranges {
 		if _, isKnown := previous.FindSlots(shardRange.Shard); !isKnown {
 			s.sessions.extendFences(shardRange.Shard)
+		}
+	}
+	// The successor of a merged shard is among those, and confirms in its place.
+	for _, shardRange := range previous.Ranges {
+		if _, isListed := slotMap.FindSlots(shardRange.Shard); !isListed {
+			s.sessions.excuseShard(shardRange.Shard)
+			s.freezes.jobs.abandonRoundsOf(shardRange.Shard)
 		}
 	}
 }

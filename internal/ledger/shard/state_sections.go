@@ -17,47 +17,65 @@ type stateSection struct {
 	append func(s *Shard, buffer []byte) []byte
 	// read consumes the content. It is not called for an omitted section.
 	read func(s *Shard, reader *codec.Reader)
+	// inherit adds the content of a parent of a Merge to s, first that of the lower. Neither has an economy or a market.
+	inherit func(s, parent *Shard)
 }
+
+// inheritNothing is stateSection.inherit for content that ends with a parent, or that CombineStates moves.
+func inheritNothing(_, _ *Shard) {}
 
 // unsectionedCount is the number of leading stateSections that stateFormatUnsectioned holds, without tags.
 const unsectionedCount = 3
 
 var stateSections = []stateSection{
 	{
-		tag:    1,
-		append: func(s *Shard, buffer []byte) []byte { return s.freezes.jobs.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.freezes.jobs.read(reader) },
+		tag:     1,
+		append:  func(s *Shard, buffer []byte) []byte { return s.freezes.jobs.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.freezes.jobs.read(reader) },
+		inherit: (*Shard).inheritFreezeJobs,
 	},
 	{
-		tag:    2,
-		append: func(s *Shard, buffer []byte) []byte { return s.partialMessages.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.partialMessages.read(reader) },
+		tag:     2,
+		append:  func(s *Shard, buffer []byte) []byte { return s.partialMessages.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.partialMessages.read(reader) },
+		inherit: inheritNothing,
 	},
-	{tag: 3, append: (*Shard).appendUpgradeProgress, read: (*Shard).readUpgradeProgress},
+	{tag: 3, append: (*Shard).appendUpgradeProgress, read: (*Shard).readUpgradeProgress, inherit: (*Shard).inheritUpgradeProgress},
 	{
-		tag:    4,
-		append: func(s *Shard, buffer []byte) []byte { return s.quotaShares.Append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.quotaShares.Read(reader) },
-	},
-	{
-		tag:    10,
-		append: func(s *Shard, buffer []byte) []byte { return s.sessions.table.appendFenceProgress(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.sessions.table.readFenceProgress(reader, s.elapsedMs) },
+		tag:     4,
+		append:  func(s *Shard, buffer []byte) []byte { return s.quotaShares.Append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.quotaShares.Read(reader) },
+		inherit: (*Shard).inheritQuotaShares,
 	},
 	{
-		tag:    11,
-		append: func(s *Shard, buffer []byte) []byte { return s.revokedCredentials.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.revokedCredentials.read(reader) },
+		tag:     10,
+		append:  func(s *Shard, buffer []byte) []byte { return s.sessions.table.appendFenceProgress(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.sessions.table.readFenceProgress(reader, s.elapsedMs) },
+		inherit: inheritNothing,
 	},
 	{
-		tag:    12,
-		append: func(s *Shard, buffer []byte) []byte { return s.sessions.batcher.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.sessions.batcher.read(reader) },
+		tag:     11,
+		append:  func(s *Shard, buffer []byte) []byte { return s.revokedCredentials.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.revokedCredentials.read(reader) },
+		inherit: (*Shard).inheritRevocations,
 	},
 	{
-		tag:    30,
-		append: func(s *Shard, buffer []byte) []byte { return s.catalogs.append(buffer) },
-		read:   func(s *Shard, reader *codec.Reader) { s.catalogs.read(reader) },
+		tag:     12,
+		append:  func(s *Shard, buffer []byte) []byte { return s.sessions.batcher.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.sessions.batcher.read(reader) },
+		inherit: func(s, _ *Shard) { s.sessions.batcher.isEnabled = true },
+	},
+	{
+		tag:     20,
+		append:  func(s *Shard, buffer []byte) []byte { return s.merges.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.merges.read(reader) },
+		inherit: inheritNothing,
+	},
+	{
+		tag:     30,
+		append:  func(s *Shard, buffer []byte) []byte { return s.catalogs.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.catalogs.read(reader) },
+		inherit: func(s, parent *Shard) { s.catalogs.mergeFrom(&parent.catalogs) },
 	},
 }
 

@@ -10,6 +10,9 @@ import (
 func TestStateSectionsHaveDistinctTags(t *testing.T) {
 	isUsed := map[uint64]bool{}
 	for _, section := range stateSections {
+		if section.inherit == nil {
+			t.Errorf("section %d has no inherit function, so a merge would lose it", section.tag)
+		}
 		if isUsed[section.tag] {
 			t.Errorf("two sections have the tag %d", section.tag)
 		}

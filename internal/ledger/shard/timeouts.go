@@ -35,7 +35,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 // IsBusy reports whether the shard waits for something, so that it needs frequent ticks.
 func (s *Shard) IsBusy() bool {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
-	return s.fragments.byID.Len() > 0 || s.splits.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
+	return s.fragments.byID.Len() > 0 || s.splits.isDraining() || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
 		len(s.freezes.jobs.byKey) > 0 || len(s.sessions.batcher.unsentLocations) > 0
 }
 

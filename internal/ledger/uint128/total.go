@@ -20,6 +20,13 @@ func (t *Total) Add(amount int64) {
 	t.High += carry
 }
 
+// AddTotal adds other.
+func (t *Total) AddTotal(other Total) {
+	var carry uint64
+	t.Low, carry = bits.Add64(t.Low, other.Low, 0)
+	t.High += other.High + carry
+}
+
 // Subtract subtracts amount, and panics if it exceeds the total.
 func (t *Total) Subtract(amount int64) {
 	difference, isNegative := t.GetDifference(Total{Low: uint64(amount)})
