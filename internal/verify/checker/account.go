@@ -64,7 +64,7 @@ type account struct {
 
 // orderReference follows an order for the checks of the account's order index and of ListOrders.
 type orderReference struct {
-	commodity uint32
+	book      bookID
 	remainder int64
 	// The order was certainly open from openTime to closeTime, in real time.
 	openTime, closeTime int64
@@ -302,7 +302,7 @@ func (a *account) applyOrderEffect(s *step, effect *meridianv1.Effect) {
 	}
 	if effect.Type == orderRested {
 		if !isKnown {
-			reference = orderReference{commodity: effect.Commodity, openTime: s.returnTime}
+			reference = orderReference{book: getBookID(effect), openTime: s.returnTime}
 		}
 		reference.remainder, reference.closeTime = effect.Quantity, never
 	} else if reference.remainder -= effect.Quantity; reference.remainder <= 0 {

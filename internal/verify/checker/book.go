@@ -49,7 +49,7 @@ type candle struct {
 
 // book is the model of one order book.
 type book struct {
-	commodity uint32
+	id bookID
 	// bids and asks are keyed by getRank.
 	bids, asks btree.Map[int64, *level]
 	// expiryCounts holds the number of open orders with each expire time but 0.
@@ -63,11 +63,11 @@ type book struct {
 	reports orderReports
 }
 
-func (p *partition) getBook(commodity uint64) *book {
-	found := p.books[uint32(commodity)]
+func (p *partition) getBook(subject uint64) *book {
+	found := p.books[bookID(subject)]
 	if found == nil {
-		found = &book{commodity: uint32(commodity), positions: map[uint64]*position{}}
-		p.books[found.commodity] = found
+		found = &book{id: bookID(subject), positions: map[uint64]*position{}}
+		p.books[found.id] = found
 	}
 	return found
 }
@@ -194,7 +194,7 @@ func hasExpired(expireTime, timestamp int64) bool { return expireTime != 0 && ex
 // checkExpiries precedes an order, an amendment, a cancellation or a read, none of which may meet an expired order.
 func (p *partition) checkExpiries(s *step, b *book) {
 	if expireTime, count, _ := b.expiryCounts.Min(); s.isAfterUpgrade && hasExpired(expireTime, s.timestamp) {
-		p.reportStep(PromiseMatching, s, "book %d has %d open orders that expired %v earlier", b.commodity, count, time.Duration(s.timestamp-expireTime))
+		p.reportStep(PromiseMatching, s, "book %d has %d open orders that expired %v earlier", b.id, count, time.Duration(s.timestamp-expireTime))
 	}
 }
 

@@ -52,7 +52,7 @@ func (p *preparer) checkConservation(s *step) {
 }
 
 func (f *flowSums) addAccountEffect(effect *meridianv1.Effect, isSettlement bool) {
-	account, other, itemType, commodity := effect.Account, effect.Counterparty, uint64(effect.ItemType), uint64(effect.Commodity)
+	account, other, itemType, bookKey := effect.Account, effect.Counterparty, uint64(effect.ItemType), uint64(getBookID(effect))
 	switch effect.Type {
 	case moneySent:
 		f.add(flowPayment, effect.Amount, account, other, uint64(effect.Currency))
@@ -67,16 +67,16 @@ func (f *flowSums) addAccountEffect(effect *meridianv1.Effect, isSettlement bool
 	case itemSplitCreated:
 		f.add(flowSplit, -effect.Quantity, other, account, effect.RelatedItemId, effect.ItemId, itemType)
 	case moneyToMarket, moneyFromMarket:
-		f.add(flowMarketMoney, getMoneyChange(effect), commodity, uint64(effect.Currency))
+		f.add(flowMarketMoney, getMoneyChange(effect), bookKey, uint64(effect.Currency))
 		if isSettlement {
-			f.add(flowSettlement, effect.Amount, account, commodity, 0)
+			f.add(flowSettlement, effect.Amount, account, bookKey, 0)
 		}
 	case itemToMarket:
-		f.add(flowMarketGoods, -effect.Quantity, commodity, itemType)
+		f.add(flowMarketGoods, -effect.Quantity, bookKey, itemType)
 	case itemFromMarket:
-		f.add(flowMarketGoods, effect.Quantity, commodity, itemType)
+		f.add(flowMarketGoods, effect.Quantity, bookKey, itemType)
 		if isSettlement {
-			f.add(flowSettlement, effect.Quantity, account, commodity, 1)
+			f.add(flowSettlement, effect.Quantity, account, bookKey, 1)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (f *flowSums) addAccountEffect(effect *meridianv1.Effect, isSettlement bool
 func (f *flowSums) addBookEffect(effect *meridianv1.Effect) {
 	var money, goods int64
 	orderMoney, orderGoods := getEscrow(effect.Side, effect.Price, effect.Quantity)
-	commodity := uint64(effect.Commodity)
+	bookKey := uint64(getBookID(effect))
 	switch effect.Type {
 	case orderRested:
 		money, goods = orderMoney, orderGoods
@@ -98,11 +98,11 @@ func (f *flowSums) addBookEffect(effect *meridianv1.Effect) {
 		money, goods = effect.Amount, effect.Quantity
 	case payableSettled:
 		money, goods = -effect.Amount, -effect.Quantity
-		f.add(flowSettlement, money, effect.Account, commodity, 0)
-		f.add(flowSettlement, goods, effect.Account, commodity, 1)
+		f.add(flowSettlement, money, effect.Account, bookKey, 0)
+		f.add(flowSettlement, goods, effect.Account, bookKey, 1)
 	}
-	f.add(flowMarketMoney, money, commodity, marketCurrency)
-	f.add(flowMarketGoods, goods, commodity, commodity)
+	f.add(flowMarketMoney, money, bookKey, marketCurrency)
+	f.add(flowMarketGoods, goods, bookKey, uint64(effect.Commodity))
 }
 
 // checkEffectTypes checks that one of the ledger's own transactions does only what its kind allows.

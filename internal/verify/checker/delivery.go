@@ -14,7 +14,7 @@ func isDelivery(effect *meridianv1.Effect) bool {
 // deferGoods expects that the goods which the actor gains from an order become payable, if the order has a container.
 func (e *execution) deferGoods(b *book, container uint64, goods int64) {
 	if container != 0 && goods > 0 {
-		e.changes = append(e.changes, change{effectType: payableDeferred, commodity: b.commodity, account: e.step.action.Actor, container: container, quantity: goods})
+		e.changes = append(e.changes, change{effectType: payableDeferred, book: b.id, account: e.step.action.Actor, container: container, quantity: goods})
 		e.outcome.goods -= goods
 	}
 }
@@ -32,14 +32,14 @@ func (p *partition) checkDeliveries(s *step, a *account, effects []*meridianv1.E
 		}
 		takeStack := func(container uint64) bool {
 			index := slices.IndexFunc(stacks, func(stack *meridianv1.Effect) bool {
-				return stack.Commodity == settled.Commodity && stack.Quantity == settled.Quantity && stack.ContainerId == container
+				return getBookID(stack) == getBookID(settled) && stack.Quantity == settled.Quantity && stack.ContainerId == container
 			})
 			if index >= 0 {
 				stacks = slices.Delete(stacks, index, index+1)
 			}
 			return index >= 0
 		}
-		mayEnter, mustEnter := p.canEnterContainer(a, settled.ContainerId)
+		mayEnter, mustEnter := p.canEnterContainer(a, settled.ContainerId, settled.Market)
 		if isDelivered := mayEnter && takeStack(settled.ContainerId) || !mustEnter && takeStack(0); !isDelivered {
 			p.reportStep(PromiseMatching, s, "no stack fits the delivery {%v}, which may enter its container: %t, and must: %t", settled, mayEnter, mustEnter)
 		}
@@ -51,13 +51,16 @@ func (p *partition) checkDeliveries(s *step, a *account, effects []*meridianv1.E
 	}
 }
 
-// canEnterContainer reports whether a settlement may, and whether it must, put a stack into the item id of a.
-func (p *partition) canEnterContainer(a *account, id uint64) (mayEnter, mustEnter bool) {
+// canEnterContainer reports whether a settlement of market may, and whether it must, put a stack into the item id of a.
+func (p *partition) canEnterContainer(a *account, id uint64, market uint32) (mayEnter, mustEnter bool) {
 	container, depth := a.getItems().find(id), 0
 	for held := container; held != nil && depth < maxDepth; held = a.items.find(held.container) {
 		depth++
 	}
-	mayEnter = container != nil && depth < maxDepth && !a.isCheckedOut(container, a.getLiveEpoch(p.locations))
+	if mayEnter = container != nil && depth < maxDepth; market != 0 {
+		return mayEnter, mayEnter
+	}
+	mayEnter = mayEnter && !a.isCheckedOut(container, a.getLiveEpoch(p.locations))
 	// The lease of a revoked session may have been live when the settlement began.
 	return mayEnter, mayEnter && (a.session.location == 0 || !a.isCheckedOut(container, a.epoch))
 }

@@ -89,7 +89,8 @@ type change struct {
 	account, counterparty, item, container, version, related, order, key, epoch, attributes, list uint64
 
 	quantity, amount, price, expireTime, remainingQuantity int64
-	itemType, currency, commodity, flag                    uint32
+	itemType, currency, flag                               uint32
+	book                                                   bookID
 	side                                                   meridianv1.Side
 	effectType                                             meridianv1.EffectType
 }
@@ -101,7 +102,7 @@ func newChange(effect *meridianv1.Effect) change {
 		key: effect.Key, epoch: effect.Epoch, attributes: hashAttributes(effect.Attributes),
 		list: hashItemIDs(effect.ItemIds), quantity: effect.Quantity, amount: effect.Amount, price: effect.Price,
 		expireTime: effect.ExpireTime, itemType: effect.ItemType, currency: effect.Currency,
-		commodity: effect.Commodity, flag: encodeFlag(effect.Flag), side: effect.Side, remainingQuantity: effect.RemainingQuantity,
+		book: makeBookID(effect.Market, effect.Commodity), flag: encodeFlag(effect.Flag), side: effect.Side, remainingQuantity: effect.RemainingQuantity,
 	}
 	if effect.Items != nil {
 		result.list = hashColumns(effect.Items)
@@ -130,7 +131,7 @@ func (c change) digest() uint64 {
 	weight := uint64(1)
 	switch {
 	case c.effectType == escrowChanged:
-		return (mixBits(uint64(c.commodity))|1)*uint64(c.amount) + (mixBits(^uint64(c.commodity))|1)*uint64(c.quantity)
+		return (mixBits(uint64(c.book))|1)*uint64(c.amount) + (mixBits(^uint64(c.book))|1)*uint64(c.quantity)
 	case c.effectType == moneyToMarket:
 		c.effectType, weight, c.amount = moneyFromMarket, uint64(-c.amount), 0
 	case c.effectType <= moneyFromMarket:

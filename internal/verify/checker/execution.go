@@ -183,7 +183,7 @@ func (e *execution) requireItems(itemIDs []uint64) uint64 {
 // book's partition verifies the result.
 func (e *execution) executeMarketAction(result *meridianv1.ActionResult) {
 	action, order := e.step.action, result.GetOrder()
-	commodity := getCommodity(action)
+	id := getActionBook(action)
 	switch place := action.GetPlaceOrder(); place.GetSide() {
 	case sideBuy:
 		e.walletChanges.add(marketCurrency, -place.Price*place.Quantity)
@@ -193,14 +193,14 @@ func (e *execution) executeMarketAction(result *meridianv1.ActionResult) {
 		e.walletChanges.add(marketCurrency, -action.GetAmendOrder().GetAdditionalFunds())
 	}
 	e.walletChanges.add(marketCurrency, -getMaxBrokerFee(action))
-	if id := action.GetPlaceOrder().GetDeliveryContainerId(); id != 0 && e.account.getItems().find(id) == nil {
-		e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, id)
+	if container := action.GetPlaceOrder().GetDeliveryContainerId(); container != 0 && e.account.getItems().find(container) == nil {
+		e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, container)
 	}
-	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, commodity: commodity, amount: order.GetMoneyChange()})
+	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, book: id, amount: order.GetMoneyChange()})
 	if order.GetQuantityDelivered() != 0 {
 		e.expect(change{
-			effectType: itemFromMarket, item: getCreatedID(result, 0), itemType: commodity, version: 1,
-			quantity: order.GetQuantityDelivered(), commodity: commodity,
+			effectType: itemFromMarket, item: getCreatedID(result, 0), itemType: id.getCommodity(), version: 1,
+			quantity: order.GetQuantityDelivered(), book: id,
 		})
 	}
 }
@@ -225,7 +225,7 @@ func (e *execution) executeSale(place *meridianv1.PlaceOrder, order *meridianv1.
 		}
 		e.expect(change{
 			effectType: itemToMarket, item: stack.id, itemType: stack.itemType, version: stack.version,
-			quantity: taken, order: e.step.record.TransactionId, commodity: place.Commodity,
+			quantity: taken, order: e.step.record.TransactionId, book: getBookID(place),
 		})
 	}
 }

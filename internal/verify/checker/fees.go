@@ -74,7 +74,7 @@ func (e *execution) expectBrokerFee(b *book, addedValue int64) {
 		e.fail(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, e.outcome.orderID)
 	}
 	e.changes = append(e.changes, change{
-		effectType: brokerFeePaid, commodity: b.commodity, account: e.step.action.Actor, order: e.outcome.orderID, amount: fee, key: b.fees.Recipient,
+		effectType: brokerFeePaid, book: b.id, account: e.step.action.Actor, order: e.outcome.orderID, amount: fee, key: b.fees.Recipient,
 	})
 	e.outcome.fee += fee
 	e.outcome.money -= fee

@@ -48,12 +48,13 @@ func readFinalState(ctx context.Context, ledger *client.Client, mentioned *menti
 		defer output.Close() // A lost write leaves the file without its end, which is an error when it is read.
 		files[index].writer.output = output
 	}
-	accounts, commodities := slices.Collect(maps.Keys(mentioned.accounts)), slices.Collect(maps.Keys(mentioned.commodities))
-	err = runReads(ctx, len(accounts)+len(commodities), func(ctx context.Context, workerIndex, index int) (err error) {
+	accounts, books := slices.Collect(maps.Keys(mentioned.accounts)), slices.Collect(maps.Keys(mentioned.books))
+	err = runReads(ctx, len(accounts)+len(books), func(ctx context.Context, workerIndex, index int) (err error) {
 		if file := &files[workerIndex%len(files)]; index < len(accounts) {
 			err = file.readAccount(ctx, ledger, accounts[index])
-		} else if commodity := uint32(commodities[index-len(accounts)]); commodity != 0 {
-			_, err = file.recordRead(ctx, ledger, client.NewRead(&meridianv1.BookQuery{Commodity: commodity, Depth: maxBookDepth, CandleCount: maxCandleCount}))
+		} else if id := bookID(books[index-len(accounts)]); id.getCommodity() != 0 {
+			query := &meridianv1.BookQuery{Market: id.getMarket(), Commodity: id.getCommodity(), Depth: maxBookDepth, CandleCount: maxCandleCount}
+			_, err = file.recordRead(ctx, ledger, client.NewRead(query))
 		}
 		return err
 	})

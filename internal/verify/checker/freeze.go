@@ -20,7 +20,7 @@ type freeze struct {
 // frozenOrder is an order that was open when a freeze committed, and must be closed by its confirmation.
 type frozenOrder struct {
 	id, account    uint64
-	commodity      uint32
+	book           bookID
 	confirmation   *call
 	closeTimestamp int64
 }
@@ -60,7 +60,7 @@ func (p *partition) applyFreeze(s *step, a *account) {
 		if open := a.freeze.orders[id]; open != nil {
 			open.confirmation = selectFirstReturn(open.confirmation, confirmation)
 		} else if reference.remainder > 0 {
-			a.freeze.orders[id] = &frozenOrder{id, a.id, reference.commodity, confirmation, never}
+			a.freeze.orders[id] = &frozenOrder{id, a.id, reference.book, confirmation, never}
 			p.frozenOrders = append(p.frozenOrders, a.freeze.orders[id])
 		}
 	}
@@ -107,17 +107,17 @@ func (r *replay) checkFrozenOrders() {
 	slices.SortFunc(orders, func(left, right *frozenOrder) int {
 		return cmp.Or(cmp.Compare(left.confirmation.returnTime, right.confirmation.returnTime), cmp.Compare(left.id, right.id))
 	})
-	// Each list keeps only the orders that close later than all that were confirmed before. Commodity 0 has all books.
-	lists := map[uint32][]*frozenOrder{}
+	// Each list keeps only the orders that close later than all that were confirmed before. Book 0 has all books.
+	lists := map[bookID][]*frozenOrder{}
 	for _, open := range orders {
-		for _, commodity := range [...]uint32{0, open.commodity} {
-			if list := lists[commodity]; len(list) == 0 || list[len(list)-1].closeTimestamp < open.closeTimestamp {
-				lists[commodity] = append(list, open)
+		for _, id := range [...]bookID{0, open.book} {
+			if list := lists[id]; len(list) == 0 || list[len(list)-1].closeTimestamp < open.closeTimestamp {
+				lists[id] = append(list, open)
 			}
 		}
 	}
-	findOpenOrder := func(c *call, commodity uint32, timestamp int64) *frozenOrder {
-		list := lists[commodity]
+	findOpenOrder := func(c *call, id bookID, timestamp int64) *frozenOrder {
+		list := lists[id]
 		count := sort.Search(len(list), func(index int) bool { return !r.precedes(list[index].confirmation.returnTime, c.invokeTime) })
 		if count == 0 || list[count-1].closeTimestamp <= timestamp {
 			return nil
@@ -125,7 +125,7 @@ func (r *replay) checkFrozenOrders() {
 		return list[count-1]
 	}
 	checkBook := func(c *call, view *meridianv1.BookView, timestamp int64) {
-		if open := findOpenOrder(c, view.GetCommodity(), timestamp); open != nil && view != nil {
+		if open := findOpenOrder(c, getBookID(view), timestamp); open != nil && view != nil {
 			r.reportCall(PromiseFreeze, c, "order %d of account %d is open for a read that was sent after the success of the freeze %v",
 				open.id, open.account, r.describeCall(open.confirmation))
 		}

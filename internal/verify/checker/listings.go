@@ -19,7 +19,7 @@ type historySubject struct {
 func getHistorySubject(query *meridianv1.ListHistory) historySubject {
 	switch {
 	case query.GetCommodity() != 0:
-		return historySubject{subjectBook, uint64(query.Commodity)}
+		return historySubject{subjectBook, uint64(getBookID(query))}
 	case query.GetRelatedAccount() != 0:
 		return historySubject{subjectRelatedAccount, query.RelatedAccount}
 	}
@@ -92,7 +92,7 @@ func (r *replay) checkHistoryPage(c *call) {
 	r.readCount.Add(1)
 	query, page := r.records.getRequest(c).GetListHistory(), r.records.getResponse(c).GetHistory()
 	subject := getHistorySubject(query)
-	entries := r.getPartition(subject.id).histories[subject]
+	entries := r.getPartition(getPartitionKey(subject.kind, subject.id)).histories[subject]
 	search := func(position *meridianv1.Position) int {
 		return sort.Search(len(entries), func(index int) bool { return entries[index].compare(position) >= 0 })
 	}
@@ -138,13 +138,13 @@ func (r *replay) checkOrderList(c *call) {
 	if owner == nil || isPagedOrderList(r.records.getRequest(c), r.records.getResponse(c)) {
 		return
 	}
-	listed := set[uint32]{}
+	listed := set[bookID]{}
 	for _, entry := range r.records.getResponse(c).GetOrders().GetBooks() {
-		listed.add(entry.GetBook().GetCommodity())
+		listed.add(getBookID(entry.GetBook()))
 	}
 	for id, reference := range owner.orders {
-		if r.precedes(reference.openTime, c.invokeTime) && r.precedes(c.returnTime, reference.closeTime) && !listed.contains(reference.commodity) {
-			r.reportCall(PromiseRealTimeOrder, c, "the list lacks book %d with the open order %d", reference.commodity, id)
+		if r.precedes(reference.openTime, c.invokeTime) && r.precedes(c.returnTime, reference.closeTime) && !listed.contains(reference.book) {
+			r.reportCall(PromiseRealTimeOrder, c, "the list lacks book %d with the open order %d", reference.book, id)
 			return
 		}
 	}

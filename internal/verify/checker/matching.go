@@ -32,19 +32,19 @@ func (e *execution) executeOnBook(s *step, b *book) {
 	e.reset(s)
 	e.outcome = orderOutcome{}
 	actor := s.action.Actor
-	if getCommodity(s.action) != b.commodity {
+	if getActionBook(s.action) != b.id {
 		return
 	}
 	if b.isHalted && (s.action.GetPlaceOrder() != nil || s.action.GetAmendOrder() != nil) {
-		e.fail(meridianv1.Code_CODE_BOOK_HALTED, uint64(b.commodity))
+		e.fail(meridianv1.Code_CODE_BOOK_HALTED, uint64(b.id))
 	}
 	switch body := s.action.Body.(type) {
 	case *meridianv1.Action_HaltBook:
-		e.changes = append(e.changes, change{effectType: bookHalted, commodity: b.commodity, flag: encodeFlag(body.HaltBook.Halted)})
+		e.changes = append(e.changes, change{effectType: bookHalted, book: b.id, flag: encodeFlag(body.HaltBook.Halted)})
 	case *meridianv1.Action_SetBookFees:
 		fees := body.SetBookFees.GetFees()
 		e.changes = append(e.changes, change{
-			effectType: bookFeesSet, commodity: b.commodity, flag: encodeFlag(fees != nil),
+			effectType: bookFeesSet, book: b.id, flag: encodeFlag(fees != nil),
 			amount: int64(fees.GetSaleRatePpm()), quantity: int64(fees.GetBrokerRatePpm()), key: fees.GetRecipient(),
 		})
 	case *meridianv1.Action_PlaceOrder:
@@ -54,7 +54,7 @@ func (e *execution) executeOnBook(s *step, b *book) {
 			remainder: place.Quantity, expireTime: place.ExpireTime, container: place.DeliveryContainerId, metadata: hashAttributes(place.Metadata),
 		}, !place.ImmediateOrCancel && !place.FillOrKill)
 		if place.FillOrKill && e.outcome.filledQuantity < place.Quantity {
-			e.fail(meridianv1.Code_CODE_ORDER_NOT_FILLED, uint64(b.commodity))
+			e.fail(meridianv1.Code_CODE_ORDER_NOT_FILLED, uint64(b.id))
 		}
 		e.expectBrokerFee(b, place.Price*e.outcome.restingQuantity)
 		e.deferGoods(b, place.DeliveryContainerId, e.outcome.goods)
@@ -75,13 +75,13 @@ func (e *execution) expectEscrowChange(b *book, actor uint64) {
 	for _, effect := range e.step.record.GetEffects() {
 		if effect.Type == payableDeferred && effect.ContainerId == 0 {
 			e.changes = append(e.changes, change{
-				effectType: payableDeferred, commodity: b.commodity, account: actor, amount: effect.Amount, quantity: effect.Quantity,
+				effectType: payableDeferred, book: b.id, account: actor, amount: effect.Amount, quantity: effect.Quantity,
 			})
 			e.outcome.money -= effect.Amount
 			e.outcome.goods -= effect.Quantity
 		}
 	}
-	escrow := change{effectType: escrowChanged, commodity: b.commodity, amount: -e.outcome.money, quantity: -e.outcome.goods}
+	escrow := change{effectType: escrowChanged, book: b.id, amount: -e.outcome.money, quantity: -e.outcome.goods}
 	for index := range e.changes {
 		if paid := &e.changes[index]; (paid.effectType == orderFilled || paid.effectType == brokerFeePaid) && paid.key == 0 {
 			escrow.amount -= paid.amount
@@ -92,7 +92,7 @@ func (e *execution) expectEscrowChange(b *book, actor uint64) {
 
 func describeOrder(effectType meridianv1.EffectType, b *book, o *order, quantity int64) change {
 	return change{
-		effectType: effectType, commodity: b.commodity, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity,
+		effectType: effectType, book: b.id, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity,
 		container: o.container, attributes: o.metadata,
 	}
 }

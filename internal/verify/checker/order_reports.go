@@ -29,7 +29,7 @@ func isReport(effect *meridianv1.Effect) bool {
 // expectReport follows the book effect of a fill or an expiry, which left remainder in the order.
 func (p *partition) expectReport(b *book, effect *meridianv1.Effect, remainder int64, hasProceeds bool) {
 	report := change{
-		effectType: fillReported, account: effect.Account, commodity: effect.Commodity, order: effect.OrderId, side: effect.Side,
+		effectType: fillReported, account: effect.Account, book: getBookID(effect), order: effect.OrderId, side: effect.Side,
 		price: effect.Price, quantity: effect.Quantity, remainingQuantity: remainder, attributes: hashAttributes(effect.Attributes),
 	}
 	if effect.Type == orderExpired {

@@ -16,7 +16,7 @@ type partition struct {
 	*verification
 	accounts  map[uint64]*account
 	unpacked  unpackedAccounts
-	books     map[uint32]*book
+	books     map[bookID]*book
 	locations locationTable
 	histories map[historySubject][]historyEntry
 	// lastOwners holds, for the deleted subjects of GetItem calls, the account that deleted them.
@@ -37,7 +37,7 @@ func newPartition(v *verification) *partition {
 		verification:  v,
 		accounts:      map[uint64]*account{},
 		unpacked:      unpackedAccounts{maxCount: v.maxUnpackedCount / v.parallelism},
-		books:         map[uint32]*book{},
+		books:         map[bookID]*book{},
 		locations:     locationTable{},
 		histories:     map[historySubject][]historyEntry{},
 		lastOwners:    map[uint64]uint64{},

@@ -101,7 +101,7 @@ func (p *preparer) routeAction(action *meridianv1.Action) {
 		}
 		previous = account
 	})
-	p.addRoute(subjectBook, uint64(getCommodity(action)), nil)
+	p.addRoute(subjectBook, uint64(getActionBook(action)), nil)
 }
 
 func (p *preparer) prepareTransaction(s *step, b *batch) {
@@ -154,7 +154,7 @@ func (p *preparer) routeRecord(record *meridianv1.TransactionRecord) {
 	}
 	for _, effect := range record.Effects {
 		if isBookEffect(effect) || isReport(effect) {
-			p.addRoute(subjectBook, uint64(effect.Commodity), effect)
+			p.addRoute(subjectBook, uint64(getBookID(effect)), effect)
 		}
 		if !isBookEffect(effect) || isOrderEffect(effect) || isDelivery(effect) {
 			p.addRoute(subjectAccount, effect.Account, effect)
@@ -233,7 +233,7 @@ func (p *preparer) prepareRead(s *step) {
 		}
 		p.addRoute(subjectAccount, s.response.GetItem().GetAccount(), nil)
 	case callListOrders:
-		p.addRoute(subjectBook, uint64(s.response.GetOrders().GetBooks()[s.bookIndex].GetBook().GetCommodity()), nil)
+		p.addRoute(subjectBook, uint64(getBookID(s.response.GetOrders().GetBooks()[s.bookIndex].GetBook())), nil)
 	default:
 		read, views := s.request.GetRead(), s.response.GetRead().GetAccounts()
 		if len(views) != len(read.GetAccounts()) {
@@ -243,7 +243,7 @@ func (p *preparer) prepareRead(s *step) {
 		for _, query := range read.GetAccounts() {
 			p.addRoute(subjectAccount, query.Account, nil)
 		}
-		p.addRoute(subjectBook, uint64(read.GetBook().GetCommodity()), nil)
+		p.addRoute(subjectBook, uint64(getBookID(read.GetBook())), nil)
 	}
 }
 
@@ -260,7 +260,7 @@ func (p *preparer) appendTasks(s *step, b *batch) {
 				p.effectBuffer = append(p.effectBuffer, routes[0].effect)
 			}
 		}
-		list := &b.tasks[getPartitionIndex(first.subject, len(b.tasks))]
+		list := &b.tasks[getPartitionIndex(getPartitionKey(first.kind, first.subject), len(b.tasks))]
 		*list = append(*list, task{s, first.kind, first.subject, p.effectBuffer[start:]})
 	}
 	s.pendingSubjectCount.Store(subjectCount)

@@ -87,7 +87,7 @@ func (w *randomWorld) learn(request *meridianv1.Request, response *meridianv1.Re
 	case action.GetCheckout() != nil:
 		w.leases[action.Actor] = &meridianv1.AccountStatus{Epoch: response.Action.Epoch, Session: action.Session}
 	case response.GetAction().GetOrder().GetRestingQuantity() > 0 && action.GetPlaceOrder() != nil:
-		reference := &meridianv1.OrderReference{Commodity: action.GetPlaceOrder().Commodity, OrderId: response.Action.Order.OrderId}
+		reference := &meridianv1.OrderReference{Market: action.GetPlaceOrder().Market, Commodity: action.GetPlaceOrder().Commodity, OrderId: response.Action.Order.OrderId}
 		w.orders[action.Actor] = appendRecent(w.orders[action.Actor], reference)
 	}
 	for _, view := range response.GetRead().GetAccounts() {
@@ -157,6 +157,14 @@ func (c *randomCaller) drawCommodity() uint32    { return 1 + c.random.Uint32N(c
 func (c *randomCaller) drawLocation() uint64     { return firstLocation + c.random.Uint64N(locationCount) }
 func (c *randomCaller) drawQuantity() int64      { return 1 + c.random.Int64N(8) }
 
+// drawMarket returns the global market in half of the calls.
+func (c *randomCaller) drawMarket() uint32 {
+	if !c.world.isSupported("meridian.v1.PlaceOrder.market") {
+		return 0
+	}
+	return drawElement(c, []uint32{0, 0, 0, 7, 7, 2_000_000_000}, 0)
+}
+
 func drawElement[Element any](c *randomCaller, list []Element, fallback Element) Element {
 	if len(list) == 0 {
 		return fallback
@@ -217,6 +225,9 @@ func (c *randomCaller) buildRead() *meridianv1.Request {
 	var book *meridianv1.BookQuery
 	if c.isDrawn(25) {
 		book = &meridianv1.BookQuery{Commodity: c.drawCommodity(), Depth: c.random.Uint32N(5), Account: c.drawAccount(), CandleCount: c.random.Uint32N(3)}
+		if book.Market = c.drawMarket(); c.drawMarket() != 0 {
+			book.MarketLimit = 1 + c.random.Uint32N(3)
+		}
 	}
 	accounts := c.random.Perm(accountCount)[:drawElement(c, []int{1, 1, 1, 2, 3}, 1)]
 	if book != nil && c.isDrawn(50) {
@@ -252,7 +263,7 @@ func (c *randomCaller) buildQuery(earlier *meridianv1.Action) *meridianv1.Reques
 		return &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: earlier.Actor, RequestId: earlier.RequestId}}}
 	}
 	query := drawElement(c, []*meridianv1.ListHistory{
-		{Account: account}, {Account: account, Kind: "test"}, {Commodity: c.drawCommodity()}, {RelatedAccount: account},
+		{Account: account}, {Account: account, Kind: "test"}, {Market: c.drawMarket(), Commodity: c.drawCommodity()}, {RelatedAccount: account},
 	}, nil)
 	query.Limit = 1 + c.random.Uint32N(10)
 	if c.isDrawn(30) {
@@ -303,7 +314,7 @@ func (c *randomCaller) setOperatorBody(action *meridianv1.Action) {
 			},
 		}}
 	case 1:
-		action.Body = &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: c.drawCommodity(), Halted: c.isDrawn(10), Note: "test"}}
+		action.Body = &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Market: c.drawMarket(), Commodity: c.drawCommodity(), Halted: c.isDrawn(10), Note: "test"}}
 	default:
 		action.Body = &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: c.isDrawn(5), Note: "test"}}
 	}
@@ -317,17 +328,20 @@ func (c *randomCaller) setMarketBody(action *meridianv1.Action) {
 	}
 	switch choice := c.random.IntN(100); {
 	case choice < 3:
-		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: known.Commodity, All: true}}
+		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Market: known.Market, Commodity: known.Commodity, All: true}}
 	case choice < 15:
-		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: known.Commodity, OrderIds: []uint64{known.OrderId}}}
+		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Market: known.Market, Commodity: known.Commodity, OrderIds: []uint64{known.OrderId}}}
 	case choice < 35:
 		action.Body = &meridianv1.Action_AmendOrder{AmendOrder: &meridianv1.AmendOrder{
-			Commodity: known.Commodity, OrderId: known.OrderId, Price: price, Quantity: c.drawQuantity(), AdditionalFunds: c.random.Int64N(10),
+			Market: known.Market, Commodity: known.Commodity, OrderId: known.OrderId, Price: price, Quantity: c.drawQuantity(), AdditionalFunds: c.random.Int64N(10),
 		}}
 	default:
 		order := &meridianv1.PlaceOrder{Commodity: c.drawCommodity(), Side: meridianv1.Side_SIDE_BUY, Price: price, Quantity: c.drawQuantity(), ImmediateOrCancel: c.isDrawn(15)}
 		if stack := c.drawItem(action.Actor); c.isDrawn(65) {
 			order.Side, order.ItemId, order.Commodity = meridianv1.Side_SIDE_SELL, stack.Id, min(stack.Type, commodityCount)
+		}
+		if order.Market = c.drawMarket(); order.Market != 0 {
+			order.DeliveryContainerId = c.drawContainer(action.Actor, 50)
 		}
 		if !order.ImmediateOrCancel && c.isDrawn(20) {
 			order.ExpireTime = time.Now().Add(100 * time.Millisecond).UnixNano()

@@ -164,7 +164,7 @@ func (a *account) compareOrderIndex(actual []*meridianv1.OrderReference, isParti
 	var openCount int
 	for index, listed := range actual {
 		reference := a.orders[listed.OrderId]
-		if listed.OrderId != 0 && (reference.commodity != listed.Commodity || index > 0 && actual[index-1].OrderId == listed.OrderId) {
+		if listed.OrderId != 0 && (reference.book != getBookID(listed) || index > 0 && actual[index-1].OrderId == listed.OrderId) {
 			return fmt.Sprintf("order {%v} never rested, or is listed twice", listed)
 		}
 		if reference.remainder > 0 {
@@ -218,10 +218,11 @@ func (p *partition) checkBookRead(s *step, b *book) {
 		query = &meridianv1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
 		view = s.response.GetOrders().GetBooks()[s.bookIndex].GetBook()
 	}
-	if view.GetCommodity() != b.commodity || view.Halted != b.isHalted || !view.Fees.EqualVT(b.fees) {
-		p.reportStep(PromiseSerialOrder, s, "book {%v}, expected commodity %d, halted %t and fees {%v}", view, b.commodity, b.isHalted, b.fees)
+	if getBookID(view) != b.id || view.Halted != b.isHalted || !view.Fees.EqualVT(b.fees) {
+		p.reportStep(PromiseSerialOrder, s, "book {%v}, expected book %d, halted %t and fees {%v}", view, b.id, b.isHalted, b.fees)
 		return
 	}
+	p.checkBestPrices(s, query, view)
 	for _, difference := range [...]string{
 		b.compareLevels(sideBuy, int(query.Depth), view.Bids),
 		b.compareLevels(sideSell, int(query.Depth), view.Asks),
@@ -229,7 +230,7 @@ func (p *partition) checkBookRead(s *step, b *book) {
 		b.compareCandles(int(query.CandleCount), view.Candles),
 	} {
 		if difference != "" {
-			p.reportStep(PromiseSerialOrder, s, "book %d: %s", b.commodity, difference)
+			p.reportStep(PromiseSerialOrder, s, "book %d: %s", b.id, difference)
 		}
 	}
 }

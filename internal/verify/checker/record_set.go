@@ -71,7 +71,7 @@ func (s set[Element]) contains(element Element) bool {
 
 // mentions holds what the records name. The replay keeps extra state only for these.
 type mentions struct {
-	accounts, commodities set[uint64]
+	accounts, books set[uint64]
 	// histories holds what the answered ListHistory calls cover, and items the subjects of GetItem calls.
 	histories map[historySubject]pageWindows
 	items     set[uint64]
@@ -113,7 +113,7 @@ func (r *recordSet) addFiles(files []recordFile) error {
 	})
 	for _, part := range found {
 		maps.Copy(r.mentions.accounts, part.accounts)
-		maps.Copy(r.mentions.commodities, part.commodities)
+		maps.Copy(r.mentions.books, part.books)
 		for subject, windows := range part.histories {
 			r.mentions.histories[subject] = append(r.mentions.histories[subject], windows...)
 		}
@@ -144,7 +144,10 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 	case *meridianv1.Request_Action:
 		c.kind, c.key = callAction, newRequestKey(body.Action.GetActor(), body.Action.GetRequestId())
 		visitAccounts(body.Action, found.accounts.add)
-		found.commodities.add(uint64(getCommodity(body.Action)))
+		// No read can name the book of an action that is refused for its market.
+		if id := getActionBook(body.Action); id.getMarket() == 0 || c.succeeded() {
+			found.books.add(uint64(id))
+		}
 	case *meridianv1.Request_ResolveRequest:
 		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
 	case *meridianv1.Request_GetTransaction:
@@ -294,8 +297,8 @@ func getOperationAccounts(operation *meridianv1.Operation) (source, destination 
 	return source, destination
 }
 
-// getCommodity returns the book that action names, or 0.
-func getCommodity(action *meridianv1.Action) uint32 {
-	return action.GetPlaceOrder().GetCommodity() | action.GetCancelOrders().GetCommodity() |
-		action.GetAmendOrder().GetCommodity() | action.GetHaltBook().GetCommodity() | action.GetSetBookFees().GetCommodity()
+// getActionBook returns the book that action names, or 0.
+func getActionBook(action *meridianv1.Action) bookID {
+	return getBookID(action.GetPlaceOrder()) | getBookID(action.GetCancelOrders()) |
+		getBookID(action.GetAmendOrder()) | getBookID(action.GetHaltBook()) | getBookID(action.GetSetBookFees())
 }

@@ -28,6 +28,8 @@ const (
 	resourceStatus
 	resourceOrderIndex
 	resourceBook
+	// resourceRegionalPrices stands for all the regional books of a commodity.
+	resourceRegionalPrices
 )
 
 type access struct {
@@ -171,7 +173,7 @@ func appendAccesses(accesses []access, s *step, stepIndex int32) []access {
 	case s.call.kind == callGetItem:
 		list.add(modeRead, resourceItem, s.response.GetItem().GetAccount(), s.request.GetGetItem().GetItemId())
 	case s.call.kind == callListOrders:
-		list.add(modeRead, resourceBook, uint64(s.response.GetOrders().GetBooks()[s.bookIndex].GetBook().GetCommodity()), 0)
+		list.add(modeRead, resourceBook, uint64(getBookID(s.response.GetOrders().GetBooks()[s.bookIndex].GetBook())), 0)
 	default:
 		list.addRead(s.request.GetRead())
 	}
@@ -215,7 +217,10 @@ func (l *accessList) addTransaction(s *step) {
 		case effect.Type == leaseGranted, effect.Type == accountFrozen, effect.Type == drawLocationsSet, effect.Type == leaseReturned && effect.Flag:
 			l.add(modeWrite, resourceStatus, effect.Account, 0)
 		case isBookEffect(effect):
-			l.add(modeWrite, resourceBook, uint64(effect.Commodity), 0)
+			l.add(modeWrite, resourceBook, uint64(getBookID(effect)), 0)
+			if effect.Market != 0 {
+				l.add(modeAdd, resourceRegionalPrices, uint64(effect.Commodity), 0)
+			}
 			if effect.Type == orderRested && s.record.Kind == kindPlaceOrder {
 				l.add(modeAdd, resourceOrderIndex, effect.Account, 0)
 			}
@@ -229,7 +234,7 @@ func (l *accessList) addRejection(s *step) {
 	case meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_LEASE_HELD, meridianv1.Code_CODE_ACCOUNT_FROZEN, meridianv1.Code_CODE_DRAW_NOT_ALLOWED:
 		l.add(modeRead, resourceStatus, failure.Account, 0)
 	case meridianv1.Code_CODE_ORDER_NOT_FOUND, meridianv1.Code_CODE_BOOK_HALTED, meridianv1.Code_CODE_ORDER_NOT_FILLED:
-		l.add(modeRead, resourceBook, uint64(getCommodity(s.action)), 0)
+		l.add(modeRead, resourceBook, uint64(getActionBook(s.action)), 0)
 	default:
 		if failure.GetItemId() != 0 {
 			l.add(modeRead, resourceItem, failure.Account, failure.ItemId)
@@ -239,7 +244,10 @@ func (l *accessList) addRejection(s *step) {
 
 func (l *accessList) addRead(read *meridianv1.Read) {
 	if book := read.GetBook(); book != nil {
-		l.add(modeRead, resourceBook, uint64(book.Commodity), 0)
+		l.add(modeRead, resourceBook, uint64(getBookID(book)), 0)
+		if book.MarketLimit > 0 {
+			l.add(modeRead, resourceRegionalPrices, uint64(book.Commodity), 0)
+		}
 	}
 	for _, query := range read.GetAccounts() {
 		for class, isRead := range [...]bool{

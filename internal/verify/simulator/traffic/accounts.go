@@ -98,7 +98,8 @@ func (c *Clients) learnFromResult(a *action) {
 	case a.body.GetReturn().GetRelease():
 		a.actor.isLeaseLive = false
 	case a.body.GetPlaceOrder() != nil && result.Order.GetRestingQuantity() > 0:
-		a.actor.orders = append(a.actor.orders, &meridianv1.OrderReference{Commodity: a.body.GetPlaceOrder().Commodity, OrderId: result.Order.OrderId})
+		order := a.body.GetPlaceOrder()
+		a.actor.orders = append(a.actor.orders, &meridianv1.OrderReference{Market: order.Market, Commodity: order.Commodity, OrderId: result.Order.OrderId})
 	}
 	// A read right after an acknowledgement is the one that a participant or a deposed leader can get wrong.
 	if !c.isStopped && c.drawChance(0.4) {

@@ -47,16 +47,15 @@ var generators = []generator{
 	{4, func(c *Clients, _ *account) { c.repeatAction(c.drawEarlierAction()) }},
 }
 
-func (c *Clients) drawCommodity() uint32 { return 1 + c.random.Uint32N(commodityCount) }
-
 const minPrice = 20
 
 // drawPrice returns one of few prices, so that orders cross and share levels. Their fills pay fees.
 func (c *Clients) drawPrice() int64 { return minPrice + c.random.Int64N(6) }
 
 func (c *Clients) placeOrder(a *account) {
+	market, commodity := c.drawBook().Split()
 	order := &meridianv1.PlaceOrder{
-		Commodity: c.drawCommodity(), Side: meridianv1.Side_SIDE_BUY, Price: c.drawPrice(), Quantity: 1 + c.random.Int64N(12),
+		Market: market, Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: c.drawPrice(), Quantity: 1 + c.random.Int64N(12),
 		ImmediateOrCancel: c.drawChance(0.15), FillOrKill: c.drawChance(0.1), MaxBrokerFee: c.drawMaxBrokerFee(),
 	}
 	if c.drawChance(0.5) {
@@ -79,15 +78,16 @@ func (c *Clients) placeOrder(a *account) {
 
 // changeOrder cancels or amends an order of a, or cancels all its orders in one book.
 func (c *Clients) changeOrder(a *account) {
-	cancel := &meridianv1.CancelOrders{Commodity: c.drawCommodity(), All: true}
+	cancel := &meridianv1.CancelOrders{All: true}
+	cancel.Market, cancel.Commodity = c.drawBook().Split()
 	body := &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: cancel}}
 	if len(a.orders) > 0 && c.drawChance(0.85) {
 		order := a.orders[c.random.IntN(len(a.orders))]
-		cancel.Commodity, cancel.OrderIds, cancel.All = order.Commodity, []uint64{order.OrderId}, false
+		cancel.Market, cancel.Commodity, cancel.OrderIds, cancel.All = order.Market, order.Commodity, []uint64{order.OrderId}, false
 		if c.drawChance(0.5) {
 			body.Body = &meridianv1.Action_AmendOrder{AmendOrder: &meridianv1.AmendOrder{
 				Commodity: order.Commodity, OrderId: order.OrderId, Price: c.drawPrice(), Quantity: 1 + c.random.Int64N(12), AdditionalFunds: c.random.Int64N(50),
-				MaxBrokerFee: c.drawMaxBrokerFee(),
+				Market: order.Market, MaxBrokerFee: c.drawMaxBrokerFee(),
 			}}
 		}
 	}
@@ -96,13 +96,14 @@ func (c *Clients) changeOrder(a *account) {
 
 // sendOperatorAction freezes an account or halts a book, and undoes that soon after.
 func (c *Clients) sendOperatorAction(a *account) {
-	commodity, isFreeze := c.drawCommodity(), c.drawChance(0.5)
+	book, isFreeze := c.drawBook(), c.drawChance(0.5)
 	setFlag := func(flag bool) {
 		if isFreeze {
 			c.setFrozen(a, flag)
 			return
 		}
-		c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: commodity, Halted: flag, Note: "simulated"}}}, 3)
+		halt := &meridianv1.HaltBook{Market: book.Market(), Commodity: book.Commodity(), Halted: flag, Note: "simulated"}
+		c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_HaltBook{HaltBook: halt}}, 3)
 	}
 	setFlag(true)
 	c.runAfter(c.Environment.DrawDuration(0, 300*time.Millisecond), func() { setFlag(false) })

@@ -21,7 +21,8 @@ func (c *Clients) setBookFees(a *account) {
 	drawRate := func() uint32 {
 		return []uint32{0, c.random.Uint32N(30_000), c.random.Uint32N(30_000), command.MaxFeeRatePPM}[c.random.IntN(4)]
 	}
-	setting := &meridianv1.SetBookFees{Commodity: c.drawCommodity(), Note: "simulated"}
+	setting := &meridianv1.SetBookFees{Note: "simulated"}
+	setting.Market, setting.Commodity = c.drawBook().Split()
 	if c.drawChance(0.8) {
 		setting.Fees = &meridianv1.BookFees{SaleRatePpm: drawRate(), BrokerRatePpm: drawRate()}
 		if c.drawChance(0.5) {
@@ -39,16 +40,16 @@ func (c *Clients) drawMaxBrokerFee() int64 {
 	return []int64{0, c.random.Int64N(8), 80, 80, 80}[c.random.IntN(5)]
 }
 
-// placeCrossingOrders has a bid for commodity meet an ask, around the expire time of the first.
+// placeCrossingOrders has a bid meet an ask, around the expire time of the first.
 func (c *Clients) placeCrossingOrders(a *account) {
-	lifetime, commodity := c.Environment.DrawDuration(10*time.Millisecond, 100*time.Millisecond), c.drawCommodity()
-	c.placeBid(a, commodity, c.Environment.WallTime()+int64(lifetime))
+	lifetime, book := c.Environment.DrawDuration(10*time.Millisecond, 100*time.Millisecond), c.drawBook()
+	c.placeBid(a, book, c.Environment.WallTime()+int64(lifetime))
 	// The timestamp of another shard can be past the expire time before the wall time of the book's shard is.
 	readBook := func() {
-		c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(c.drawAccount())}, Book: newBookQuery(commodity, a)}, 0)
+		c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(c.drawAccount())}, Book: c.newBookQuery(book, a)}, 0)
 	}
 	c.runAfter(lifetime-c.Environment.DrawDuration(0, 10*time.Millisecond), func() {
-		c.placeAsk(c.drawOtherAccount(a), commodity)
+		c.placeAsk(c.drawOtherAccount(a), book)
 		readBook()
 	})
 	// That interval is short, because the nodes share the cluster's time.
@@ -58,15 +59,18 @@ func (c *Clients) placeCrossingOrders(a *account) {
 }
 
 // placeBid bids the lowest price, which usually rests.
-func (c *Clients) placeBid(a *account, commodity uint32, expireTime int64) {
-	order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: minPrice, Quantity: 2, ExpireTime: expireTime, MaxBrokerFee: 10}
+func (c *Clients) placeBid(a *account, book command.BookID, expireTime int64) {
+	order := &meridianv1.PlaceOrder{
+		Market: book.Market(), Commodity: book.Commodity(), Side: meridianv1.Side_SIDE_BUY, Price: minPrice, Quantity: 2, ExpireTime: expireTime, MaxBrokerFee: 10,
+	}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
 // placeAsk sells into the best bids, whatever their price.
-func (c *Clients) placeAsk(a *account, commodity uint32) {
+func (c *Clients) placeAsk(a *account, book command.BookID) {
 	order := &meridianv1.PlaceOrder{
-		Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: minPrice, Quantity: 5, ItemId: c.drawStackForSale(a, commodity), ImmediateOrCancel: true,
+		Market: book.Market(), Commodity: book.Commodity(), Side: meridianv1.Side_SIDE_SELL, Price: minPrice, Quantity: 5,
+		ItemId: c.drawStackForSale(a, book.Commodity()), ImmediateOrCancel: true,
 	}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
@@ -78,8 +82,8 @@ func (c *Clients) drawStackForSale(a *account, commodity uint32) uint64 {
 // freezeTrader freezes a while its orders rest or are in flight. It unfreezes it, at once in half of the cases, and
 // then has it place another order.
 func (c *Clients) freezeTrader(a *account) {
-	for commodity := range uint32(commodityCount) {
-		c.placeBid(a, commodity+1, 0)
+	for _, book := range c.listBooks() {
+		c.placeBid(a, book, 0)
 	}
 	freezeDelay, maxDuration := c.Environment.DrawDuration(0, 30*time.Millisecond), 300*time.Millisecond
 	if c.drawChance(0.5) {
@@ -88,7 +92,7 @@ func (c *Clients) freezeTrader(a *account) {
 	c.runAfter(freezeDelay, func() { c.setFrozen(a, true) })
 	c.runAfter(freezeDelay+c.Environment.DrawDuration(0, maxDuration), func() {
 		c.setFrozen(a, false)
-		c.placeBid(a, c.drawCommodity(), 0)
+		c.placeBid(a, c.drawBook(), 0)
 	})
 }
 
@@ -102,8 +106,8 @@ func (c *Clients) tradeWithFrozenAccount(freeze *action) {
 	if c.isStopped {
 		return
 	}
-	c.placeAsk(c.drawOtherAccount(freeze.actor), c.drawCommodity())
-	read := &meridianv1.Read{Book: newBookQuery(c.drawCommodity(), freeze.actor)}
+	c.placeAsk(c.drawOtherAccount(freeze.actor), c.drawBook())
+	read := &meridianv1.Read{Book: c.newBookQuery(c.drawBook(), freeze.actor)}
 	c.sendOnce(&meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}, func(response *meridianv1.Response) {
 		if orders := response.GetRead().GetBook().GetOrders(); len(orders) > 0 && !c.mayBeUndone(freeze) {
 			c.Fail("account %d has the open orders %v after its freeze succeeded", freeze.actor.id, orders)

@@ -13,10 +13,6 @@ func newFullQuery(a *account) *meridianv1.AccountQuery {
 	}
 }
 
-func newBookQuery(commodity uint32, a *account) *meridianv1.BookQuery {
-	return &meridianv1.BookQuery{Commodity: commodity, Depth: command.MaxBookDepth, Account: a.id, CandleCount: 2}
-}
-
 // sendRead sends read, and learns from the views of its full queries.
 func (c *Clients) sendRead(read *meridianv1.Read, retryCount int) {
 	c.sendWithRetries(&meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}, retryCount, func(response *meridianv1.Response) {
@@ -57,7 +53,7 @@ func (c *Clients) readPart(a *account) {
 }
 
 func (c *Clients) readBook(a *account) {
-	c.sendRead(&meridianv1.Read{Book: newBookQuery(c.drawCommodity(), a)}, 0)
+	c.sendRead(&meridianv1.Read{Book: c.newBookQuery(c.drawBook(), a)}, 0)
 }
 
 // readAccounts reads several accounts, and sometimes a book, at one instant.
@@ -69,7 +65,7 @@ func (c *Clients) readAccounts(first *account) {
 		}
 	}
 	if c.drawChance(0.4) {
-		read.Book = newBookQuery(c.drawCommodity(), first)
+		read.Book = c.newBookQuery(c.drawBook(), first)
 	}
 	c.sendRead(read, 0)
 }
@@ -87,7 +83,8 @@ func (c *Clients) sendQuery(a *account) {
 	case 3:
 		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{RelatedAccount: a.id, Limit: 5}}
 	case 4:
-		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Commodity: c.drawCommodity(), Limit: 5}}
+		market, commodity := c.drawBook().Split()
+		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Market: market, Commodity: commodity, Limit: 5}}
 	default:
 		request.Body = &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: earlier.actor.id, RequestId: earlier.body.RequestId}}
 	}
@@ -97,8 +94,8 @@ func (c *Clients) sendQuery(a *account) {
 // ReadEverything reads each account with each book, and retries until it has them all.
 func (c *Clients) ReadEverything() {
 	for _, a := range c.accounts {
-		for commodity := range uint32(commodityCount) {
-			c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(a)}, Book: newBookQuery(commodity+1, a)}, unlimitedRetries)
+		for _, book := range c.listBooks() {
+			c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(a)}, Book: c.newBookQuery(book, a)}, unlimitedRetries)
 		}
 	}
 }
