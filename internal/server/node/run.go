@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 	p := &process{config: config, logger: config.Logger, location: location, incarnation: rand.Uint64() | 1, failures: make(chan error, 1)}
-	if p.archiver, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
+	if err := p.startArchiver(ctx); err != nil {
 		return err
 	}
 	if err := p.loadIdentity(ctx); err != nil {

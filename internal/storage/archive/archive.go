@@ -28,7 +28,7 @@ const (
 
 // Config says where and how a node archives its history.
 type Config struct {
-	// Location is an existing directory, or the URL http(s)://HOST[:PORT]/BUCKET[/PREFIX] of an
+	// Location is a directory, or the URL http(s)://HOST[:PORT]/BUCKET[/PREFIX] of an
 	// S3-compatible store. If it is empty, nothing is archived.
 	Location string
 	// IsRedundant is the operator's declaration that the archive loses no data, so that the replicas may
@@ -38,6 +38,9 @@ type Config struct {
 	LocalBytes int64
 	// SegmentBytes is history.Options.SegmentBytes.
 	SegmentBytes int64
+	// DataDirectory and NodeState are those of the node.
+	DataDirectory string
+	NodeState     NodeState
 }
 
 // Store is a history.ObjectStore that also holds a continuous backup. A name may start with one directory and a slash.
@@ -89,6 +92,8 @@ type Archiver struct {
 	lastError    atomic.Value
 	growth       growthMeter
 	isAdvancing  atomic.Bool
+	// directory is nil for a bucket.
+	directory *mountedDirectory
 }
 
 // GetLastError returns the error of the latest attempt to archive, or "" if that succeeded.
@@ -106,7 +111,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		}
 		return archiver, nil
 	}
-	store, err := OpenStore(ctx, config.Location)
+	store, err := archiver.openStore(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("--archive: %w", err)
 	}
@@ -136,11 +141,23 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 	return archiver, nil
 }
 
+func (a *Archiver) openStore(ctx context.Context, config Config) (_ Store, err error) {
+	if IsBucketURL(config.Location) {
+		return OpenStore(ctx, config.Location)
+	}
+	a.directory, err = openMountedDirectory(config, func() bool { return a.Archive != nil && a.Archive.HasArchivedSegments() })
+	return a.directory, err
+}
+
 func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 	for delay := pollInterval; waitFor(ctx, delay); {
 		message := ""
 		a.isAdvancing.Store(true)
 		hasAdvanced, err := a.Archive.Advance()
+		if err == nil && a.directory != nil {
+			// The status shows a lost share before a segment is due.
+			err = a.directory.verifyMount()
+		}
 		switch a.isAdvancing.Store(false); {
 		case err != nil && ctx.Err() == nil:
 			logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)

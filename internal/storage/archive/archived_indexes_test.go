@@ -23,6 +23,8 @@ type agedCluster struct {
 	ledger   *client.Client
 	requests []*meridianv1.Request
 	results  []*meridianv1.ActionResult
+	// hasOnlyOrderedIDs keeps commitMints independent of the archive.
+	hasOnlyOrderedIDs bool
 }
 
 func (c *agedCluster) start(ctx context.Context, options localcluster.Options) {
@@ -41,7 +43,7 @@ func (c *agedCluster) commitMints(ctx context.Context, count int) {
 		rand.Read(metadata)
 		request := client.NewTransaction(client.Party{Account: account}, "loot").SetMetadata(metadata).
 			MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: account}).Request()
-		if len(c.requests)%2 == 0 {
+		if len(c.requests)%2 == 0 && !c.hasOnlyOrderedIDs {
 			request.GetAction().RequestId = metadata[:16]
 		}
 		response, err := c.ledger.Call(ctx, request)

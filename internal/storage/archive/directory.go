@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,12 @@ const abandonedFileAge = time.Hour
 type directoryStore struct {
 	path  string
 	files vfs.FS
+	// verifyMount returns an error if path is not the store at present.
+	verifyMount func() error
+}
+
+func newDirectoryStore(location string) *directoryStore {
+	return &directoryStore{location, pacing.NewWritebackFS(), func() error { return nil }}
 }
 
 // openDirectory does not create location, because a missing directory usually means a missing mount.
@@ -39,7 +46,7 @@ func openDirectory(location string) (*directoryStore, error) {
 	if info, err := os.Stat(location); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%q: expected an existing directory or an http(s) URL", location)
 	}
-	return &directoryStore{location, pacing.NewWritebackFS()}, nil
+	return newDirectoryStore(location), nil
 }
 
 // PutObject implements history.ObjectStore.
@@ -71,7 +78,7 @@ func (d *directoryStore) writeObject(name string, content io.Reader, publish fun
 	defer os.Remove(partialPath)
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	_, err = io.Copy(file, content)
-	if err = errors.Join(err, os.Chmod(partialPath, 0o644), file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, os.Chmod(partialPath, 0o644), file.Sync(), file.Close(), d.verifyMount()); err != nil {
 		return err
 	}
 	if err := publish(partialPath, objectPath); err != nil {
@@ -110,25 +117,52 @@ func (d *directoryStore) ListObjectsWithPrefix(prefix string) ([]Object, error) 
 }
 
 func (d *directoryStore) listObjects(directory, namePrefix, startAfter string) (objects []Object, _ error) {
-	entries, err := os.ReadDir(filepath.Join(d.path, directory))
+	var entries []fs.DirEntry
+	err := visitEntries(filepath.Join(d.path, directory), func(entry fs.DirEntry) bool {
+		if path.Join(directory, entry.Name()) > startAfter && strings.HasPrefix(entry.Name(), namePrefix) && !strings.HasPrefix(entry.Name(), partialPrefix) {
+			entries = append(entries, entry)
+		}
+		return true
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(d.path)
 	}
 	if err != nil {
 		return nil, err
 	}
+	slices.SortFunc(entries, func(left, right fs.DirEntry) int { return strings.Compare(left.Name(), right.Name()) })
 	for _, entry := range entries {
-		name := path.Join(directory, entry.Name())
-		if name <= startAfter || !strings.HasPrefix(entry.Name(), namePrefix) || strings.HasPrefix(entry.Name(), partialPrefix) {
-			continue
-		}
 		if info, err := entry.Info(); err == nil {
-			objects = append(objects, Object{name, info.Size(), info.ModTime().UnixNano()})
+			objects = append(objects, Object{path.Join(directory, entry.Name()), info.Size(), info.ModTime().UnixNano()})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
 	return objects, nil
+}
+
+// visitEntries calls visit for the entries of a directory, in no order, until it returns false. An archive has millions, so it
+// holds only a batch of them.
+func visitEntries(directoryPath string, visit func(fs.DirEntry) bool) error {
+	const batchLength = 1024
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	for err == nil {
+		var entries []fs.DirEntry
+		entries, err = directory.ReadDir(batchLength)
+		for _, entry := range entries {
+			if !visit(entry) {
+				return nil
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // DeleteObject implements Store. It syncs, so that a power loss cannot keep a later deletion and undo this one.
@@ -144,14 +178,17 @@ func (d *directoryStore) DeleteObject(name string) error {
 
 // DeleteAbandonedFiles implements Store.
 func (d *directoryStore) DeleteAbandonedFiles(directory string) error {
-	entries, err := os.ReadDir(filepath.Join(d.path, directory))
+	var entries []fs.DirEntry
+	err := visitEntries(filepath.Join(d.path, directory), func(entry fs.DirEntry) bool {
+		if strings.HasPrefix(entry.Name(), partialPrefix) {
+			entries = append(entries, entry)
+		}
+		return true
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), partialPrefix) {
-			continue
-		}
 		if info, infoError := entry.Info(); infoError == nil && time.Since(info.ModTime()) >= abandonedFileAge {
 			err = errors.Join(err, d.DeleteObject(path.Join(directory, entry.Name())))
 		}

@@ -43,7 +43,7 @@ func TestFailureShowsInStatusAndMetricsUntilItEnds(t *testing.T) {
 	defer cancel()
 	location := t.TempDir()
 	cluster := clustertest.Start(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{"--archive=" + location, "--history-segment-size=16KiB"}})
-	requireNoError(t, os.Remove(location))
+	requireNoError(t, os.Rename(location, location+".offline"))
 	credentials, err := cluster.LoadCredentials("operator")
 	requireNoError(t, err)
 	ledger, err := client.Dial(ctx, client.Options{Credentials: credentials})
@@ -75,7 +75,9 @@ func TestFailureShowsInStatusAndMetricsUntilItEnds(t *testing.T) {
 		if strings.Contains(metrics, "\nmeridian_archive_failing 1") != isFailing || strings.Count(metrics, "\nmeridian_archive_failures_total 0") == len(status.Nodes) {
 			t.Errorf("the metrics count no failure, or meridian_archive_failing differs from %v", isFailing)
 		}
-		requireNoError(t, os.MkdirAll(location, 0o700))
+		if isFailing {
+			requireNoError(t, os.Rename(location+".offline", location))
+		}
 	}
 }
 

@@ -175,6 +175,11 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 	return hasAdvanced, err
 }
 
+// HasArchivedSegments reports whether an open log has put a segment in this or another archive. It is safe on any goroutine.
+func (a *Archive) HasArchivedSegments() bool {
+	return slices.ContainsFunc(a.listLogs(), func(log *Log) bool { return log.archiveProgress.archivedCount.Load() > 0 })
+}
+
 // listLogs returns the logs in the order in which they were opened.
 func (a *Archive) listLogs() (logs []*Log) {
 	for key := range a.logs.Range {

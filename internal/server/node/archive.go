@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// startArchiver runs before the node joins, so that a wrong flag registers no node.
+func (p *process) startArchiver(ctx context.Context) error {
+	identity, err := readIdentity(p.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	config := p.config.Archive
+	config.DataDirectory, config.NodeState = p.config.DataDirectory, archive.NodeRestarting
+	if identity == nil {
+		config.NodeState = archive.NodeJoining
+	} else if (topology.State{Topology: identity.Topology}).IsUnformed() && !p.hasCoreFiles() {
+		config.NodeState = archive.NodeFounding
+	}
+	p.archiver, err = archive.Start(ctx, config, p.config.Logger)
+	return err
+}
