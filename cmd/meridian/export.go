@@ -33,6 +33,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().BoolVar(&resume, "resume", false, "if the output file exists, continue after its last complete line")
 	command.Flags().BoolVar(&follow, "follow", false, "go on with new transactions until interrupted")
 	command.Flags().BoolVar(&request.SkipImports, "skip-imports", false, "omit the transactions of imports")
+	command.Flags().Uint64Var(&request.CredentialId, "credential-id", 0, "write only the transactions that this credential sent; meridian credential list shows the IDs")
 	command.Flags().Var(timeFlag{&request.StartTimestamp}, "since", "omit the transactions before this time, "+timeFlagUsage)
 	command.Flags().Var(timeFlag{&request.EndTimestamp}, "until", "omit the transactions from this time on; with --follow, end when it has passed")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -81,7 +81,7 @@ func exportHistoryTables(command *cobra.Command, ledger *client.Client, request 
 func validateTableFlags(command *cobra.Command, isState, hasEnd bool, outputPath string) error {
 	refused := []string{"resume"}
 	if isState {
-		refused = append(refused, "follow", "since", "until", "skip-imports")
+		refused = append(refused, "follow", "since", "until", "skip-imports", "credential-id")
 	} else if !hasEnd {
 		refused = append(refused, "follow")
 	}

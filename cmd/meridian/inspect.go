@@ -116,11 +116,8 @@ func newInspectCommand() *cobra.Command {
 		return client.NewRead(newBookQuery(market, p.takeCommodity(), limit))
 	}}.buildWithLimit((*client.Client).Call, &limit)
 	addMarketFlag(book, &market)
-	command.AddCommand(account, book, newPricesCommand(&limit), newProvenanceCommand(&limit), newDescendantsCommand(&limit))
+	command.AddCommand(account, book, newPricesCommand(&limit), newProvenanceCommand(&limit), newDescendantsCommand(&limit), newHistoryCommand(&limit))
 	for _, subcommand := range []requestCommand{
-		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *meridianv1.Request {
-			return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: p.takeAccount(), Limit: limit}}}
-		}},
 		{"lease ACCOUNT", "Show an account's epoch, and the session that holds its lease", 1, func(p *argumentParser) *meridianv1.Request {
 			return client.NewRead(nil, &meridianv1.AccountQuery{Account: p.takeAccount(), Status: true})
 		}},
@@ -133,6 +130,16 @@ func newInspectCommand() *cobra.Command {
 	} {
 		command.AddCommand(subcommand.build())
 	}
+	return command
+}
+
+func newHistoryCommand(limit *uint32) *cobra.Command {
+	query := &meridianv1.ListHistory{}
+	command := requestCommand{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *meridianv1.Request {
+		query.Account, query.Limit = p.takeAccount(), *limit
+		return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}}
+	}}.build()
+	command.Flags().Uint64Var(&query.CredentialId, "credential-id", 0, "show only the account's own actions that this credential sent")
 	return command
 }
 

@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 			newFinalizeUpgradeCommand(), newAuthorityCommand(),
 		}},
 		{"Data:", []*cobra.Command{
-			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
+			newCatalogCommand(), newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
 		}},
 		{"Support:", append(newSupportCommands(),
 			newRevokeLeaseCommand(), newInspectCommand(), newNotificationsCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},

@@ -79,7 +79,9 @@ func parsePosition(line []byte) *meridianv1.Position {
 // readExpectedContent returns the export after last, until it is as long as content or the history ends. alignedBytes is
 // the end of the last position that both have at the same offset, or 0.
 func (s *Source) readExpectedContent(ctx context.Context, last *meridianv1.Position, offset int64, content []byte) (expected []byte, alignedBytes int, err error) {
-	request := &meridianv1.FeedRequest{After: last, StartTimestamp: s.Request.GetStartTimestamp(), SkipImports: s.Request.GetSkipImports(), StopAtPresent: true}
+	request := &meridianv1.FeedRequest{
+		After: last, StartTimestamp: s.Request.GetStartTimestamp(), SkipImports: s.Request.GetSkipImports(), CredentialId: s.Request.GetCredentialId(), StopAtPresent: true,
+	}
 	var first *meridianv1.Position
 	// Zeros before other bytes may have replaced a newline.
 	isSingleLine := !bytes.ContainsAny(bytes.TrimRight(content, "\x00"), "\n\x00")

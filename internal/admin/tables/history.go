@@ -25,6 +25,7 @@ type Transaction struct {
 	Location        uint64    `parquet:"location"`
 	Incarnation     uint64    `parquet:"incarnation"`
 	Operator        string    `parquet:"operator,dict"`
+	CredentialID    uint64    `parquet:"credential_id,dict"`
 	Metadata        []byte    `parquet:"metadata"`
 	RelatedAccounts []uint64  `parquet:"related_accounts,list"`
 }
@@ -97,7 +98,8 @@ func convertTransaction(record *meridianv1.TransactionRecord) Transaction {
 	row := Transaction{
 		Timestamp: record.Timestamp, Time: time.Unix(0, record.Timestamp), TransactionID: record.TransactionId, Kind: record.Kind, Reason: record.Reason,
 		Actor: record.Actor, Location: record.Session.GetLocation(), Incarnation: record.Session.GetIncarnation(), Operator: record.Operator,
-		Metadata: bytes.Clone(record.Metadata), RelatedAccounts: slices.Clone(record.RelatedAccounts),
+		CredentialID: record.CredentialId,
+		Metadata:     bytes.Clone(record.Metadata), RelatedAccounts: slices.Clone(record.RelatedAccounts),
 	}
 	if requestID, err := uuid.FromBytes(record.RequestId); err == nil {
 		row.RequestID = requestID.String()

@@ -93,6 +93,8 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		return nil
 	case operationFindRequest:
 		return s.findRequest(request, reply)
+	case operationGetCatalog:
+		return s.getCatalog(reply)
 	case operationScan:
 		return s.scanEntries(request, reply)
 	case operationFindPart:

@@ -22,8 +22,7 @@ func (v *evaluator) checkCatalog() *meridianv1.Error {
 	switch c := v.command; {
 	case c.Type == command.TypeTransaction:
 		return v.checkStepRules()
-	case v.findLeg(c.Actor) < 0:
-	case c.MayMatch():
+	case c.MayMatch() && v.economy.isLocal(c.Actor):
 		return v.checkOrderRules()
 	case c.Type == command.TypeImport:
 		if err := v.checkImportRules(); err != nil {

@@ -116,6 +116,8 @@ func (p *preparer) checkEffectTypes(s *step) {
 			if expectedKind = kindExpiry; s.record.Kind == kindFreezeCancellation {
 				continue
 			}
+		case catalogEnforced:
+			expectedKind = kindEnforceCatalog
 		case sessionRevoked:
 			expectedKind = kindRevocation
 		}

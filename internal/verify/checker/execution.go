@@ -95,6 +95,7 @@ func (e *execution) executeOnAccount(s *step, attempt fenceSource, a *account, l
 	} else if a.id == s.action.Actor {
 		e.executeActorAction(session, locations)
 	}
+	e.checkCatalogRules()
 
 	if isNamed && !a.isHeldBy(session, epoch, locations) {
 		e.allowFailure(meridianv1.Code_CODE_STALE_LEASE) // checkFence reports a commit.
@@ -133,6 +134,8 @@ func (e *execution) executeActorAction(session sessionID, locations locationTabl
 		})
 	case *meridianv1.Action_FreezeAccount:
 		e.expect(change{effectType: accountFrozen, flag: encodeFlag(body.FreezeAccount.GetFrozen())})
+	case *meridianv1.Action_PublishCatalog:
+		e.executePublication(body.PublishCatalog.GetCatalog())
 	case *meridianv1.Action_ImportAccount:
 		for _, imported := range body.ImportAccount.GetWallets() {
 			e.expectMoney(moneyMinted, 0, imported.Currency, imported.Balance)

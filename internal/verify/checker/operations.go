@@ -139,9 +139,11 @@ func (e *execution) placeItem(placed item, operation placement) {
 		if !e.checkNameable(placed.container, operation.GetContainerOperation()) {
 			return
 		}
-		if _, found := e.takeSubject(placed.container); !found {
+		container, found := e.takeSubject(placed.container)
+		if !found {
 			return
 		}
+		e.checkContainerType(container.itemType)
 		depth, isInside := e.items.getDepth(placed.container, placed.id)
 		if isInside {
 			e.fail(meridianv1.Code_CODE_CONTAINER_CYCLE, placed.id)
@@ -222,7 +224,10 @@ func (e *execution) sendItem(id, destination, container uint64, depth int) {
 	if !found || depth > maxDepth {
 		return
 	}
-	subject.container = container
+	// What has arrived in this transaction is subject to the catalog only at its first sender.
+	if subject.container = container; !e.shippedIDs.contains(id) {
+		e.checkTransfer(subject.itemType, catalogVersion.isBoundItem)
+	}
 	e.markShipped(id)
 	e.expectItem(subject, change{effectType: itemSent, quantity: subject.quantity, counterparty: destination})
 	e.expectArrival(itemReceived, subject, destination, 0)
@@ -266,6 +271,7 @@ func (e *execution) executeMerge(merge *meridianv1.MergeItems) {
 		e.fail(meridianv1.Code_CODE_OVERFLOW, subject.id)
 	}
 	subject.quantity += source.quantity
+	e.checkStackLimit(subject.itemType, subject.quantity)
 	e.items.put(subject)
 	e.deleteStack(source.id)
 	e.expectItem(subject, change{effectType: itemMerged, quantity: source.quantity, related: source.id})

@@ -79,6 +79,7 @@ func (p *preparer) prepareBatch(b *batch) {
 			readCount++
 			p.prepareRead(s)
 		}
+		p.dropSupersededCatalogs(s)
 		p.appendTasks(s, b)
 		b.accesses = appendAccesses(b.accesses, s, int32(index))
 	}
@@ -114,7 +115,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 			b.tasks[index] = append(b.tasks[index], task{step: s, kind: subjectSessions, subject: uint64(index)})
 		}
 		p.checkEffectTypes(s)
-	case kindSettlement, kindExpiry, kindFreezeCancellation:
+	case kindSettlement, kindExpiry, kindFreezeCancellation, kindEnforceCatalog:
 		p.checkEffectTypes(s)
 	default:
 		p.matchRequest(s)

@@ -27,6 +27,7 @@ type step struct {
 	call *call
 	// bookIndex selects the book of a ListOrders response.
 	bookIndex int32
+	catalogs  catalogList
 
 	// The remaining fields are set by a preparer.
 	invokeTime, returnTime int64
@@ -92,6 +93,7 @@ type replay struct {
 	observations []observation
 	current      *batch
 	last         *meridianv1.TransactionRecord
+	catalogs     catalogList
 	// queues[0] is shared by the preparers. Each partition, and the timeline, has one of the others.
 	queues     []chan *batch
 	group      sync.WaitGroup
@@ -189,7 +191,9 @@ func (r *replay) addTransactions(records []*meridianv1.TransactionRecord) error 
 		}
 		r.last = record
 		r.addObservations(record.Timestamp - 1)
-		r.addStep(record.Timestamp).record = record
+		s := r.addStep(record.Timestamp)
+		s.record = record
+		r.applyCatalogRecord(s)
 		r.current.effectCount += len(record.Effects)
 	}
 	r.transactionCount.Add(int64(len(records)))
@@ -212,7 +216,7 @@ func (r *replay) addStep(timestamp int64) *step {
 	if r.current == nil {
 		r.current = &batch{steps: make([]step, 0, batchStepCount), isPrepared: make(chan struct{})}
 	}
-	r.current.steps = append(r.current.steps, step{timestamp: timestamp, invokeTime: always, returnTime: never})
+	r.current.steps = append(r.current.steps, step{timestamp: timestamp, catalogs: r.catalogs, invokeTime: always, returnTime: never})
 	return &r.current.steps[len(r.current.steps)-1]
 }
 

@@ -288,6 +288,8 @@ func getKind(action *meridianv1.Action) string {
 		return ".halt"
 	case *meridianv1.Action_SetBookFees:
 		return ".set_book_fees"
+	case *meridianv1.Action_PublishCatalog:
+		return kindPublishCatalog
 	}
 	return action.GetTransaction().GetKind()
 }

@@ -90,6 +90,8 @@ func (c *Clients) drawItemIDs(a *account) []uint64 {
 func (c *Clients) learnFromResult(a *action) {
 	result := a.result.GetAction()
 	switch {
+	case a.body.GetPublishCatalog() != nil:
+		return
 	case result == nil:
 	case a.body.GetCheckout() != nil:
 		a.actor.learnLease(a.body.Session, result.Epoch)

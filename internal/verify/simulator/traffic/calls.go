@@ -141,7 +141,7 @@ func isQuery(request *meridianv1.Request) bool {
 
 // getOperator returns the name of an operator if only an operator may send request.
 func getOperator(request *meridianv1.Request) string {
-	if request.GetAction().GetFreezeAccount() != nil || request.GetAction().GetHaltBook() != nil || request.GetAction().GetSetBookFees() != nil {
+	if action := request.GetAction(); action.GetFreezeAccount() != nil || action.GetHaltBook() != nil || action.GetSetBookFees() != nil || action.GetPublishCatalog() != nil {
 		return "operator"
 	}
 	return ""

@@ -83,6 +83,9 @@ func (c *Clients) Start() {
 		c.maintainSession(l)
 	}
 	c.probeRevocations(map[uint64]bool{})
+	if c.drawChance(0.4) {
+		c.schedulePublication(&account{id: command.ReservedAccount}, 1)
+	}
 	maxBurstSize := 1 + c.random.IntN(10)
 	c.scheduleBurst(maxBurstSize, time.Duration(maxBurstSize+1)*20*time.Millisecond)
 }
