@@ -748,3 +748,30 @@
   file: internal/storage/history/index_drop.go
   original: "progress.catalogedPageCount.Load()"
   mutated: "l.getArchiveManifest().getCatalogedPageCount()"
+- name: container-hides-bound-item
+  expected_violation: "expected CODE_NOT_TRANSFERABLE"
+  target: ledger
+  file: internal/ledger/economy/catalog_rules.go
+  original: "item.ID&placeholderBit == 0 {"
+  mutated: "item.ID&placeholderBit == 0 && index == 0 {"
+- name: merge-ignores-max-stack
+  expected_violation: "expected CODE_STACK_LIMIT_EXCEEDED"
+  target: ledger
+  file: internal/ledger/economy/catalog_rules.go
+  original: "rules != nil && row.Quantity >"
+  mutated: "false && row.Quantity >"
+- name: restart-forgets-catalog
+  test: TestCatalogRejectsWhatItsRulesForbid
+  file: internal/ledger/shard/shard.go
+  original: "s.economy.SetCatalog(s.catalogs.rules)"
+  mutated: ""
+- name: confirm-catalog-before-votes-end
+  test: TestPublicationWaitsForAVoteUnderTheEarlierVersion
+  file: internal/ledger/shard/catalog.go
+  original: " || m.fragments.hasUndecidedVote(m.installClock)"
+  mutated: ""
+- name: answer-repeat-of-unconfirmed-catalog
+  test: TestPublicationSucceedsOnlyOnceEveryShardHasConfirmed
+  file: internal/ledger/shard/repeat_state.go
+  original: "findPublishedVersion(record) > r.enforcedCatalogVersion"
+  mutated: "false"
