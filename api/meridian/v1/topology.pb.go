@@ -297,6 +297,8 @@ type NodeUsage struct {
 	BusyCores float32 `protobuf:"fixed32,71,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
 	// How many of its other cores were not idle either, because other processes or the hypervisor used them.
 	UnavailableCores float32 `protobuf:"fixed32,72,opt,name=unavailable_cores,json=unavailableCores,proto3" json:"unavailable_cores,omitempty"`
+	// The garbage collections that the process has completed.
+	CollectionsTotal uint64 `protobuf:"varint,82,opt,name=collections_total,json=collectionsTotal,proto3" json:"collections_total,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *NodeUsage) GetBusyCores() float32 {
 func (x *NodeUsage) GetUnavailableCores() float32 {
 	if x != nil {
 		return x.UnavailableCores
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetCollectionsTotal() uint64 {
+	if x != nil {
+		return x.CollectionsTotal
 	}
 	return 0
 }
@@ -2922,7 +2931,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\x8e\r\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xbb\r\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -2968,7 +2977,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"core_count\x18F \x01(\rR\tcoreCount\x12\x1d\n" +
 	"\n" +
 	"busy_cores\x18G \x01(\x02R\tbusyCores\x12+\n" +
-	"\x11unavailable_cores\x18H \x01(\x02R\x10unavailableCores\"\x9d\x01\n" +
+	"\x11unavailable_cores\x18H \x01(\x02R\x10unavailableCores\x12+\n" +
+	"\x11collections_total\x18R \x01(\x04R\x10collectionsTotal\"\x9d\x01\n" +
 	"\tShardLoad\x12!\n" +
 	"\fcommand_rate\x18\x01 \x01(\x02R\vcommandRate\x12\x1b\n" +
 	"\tread_rate\x18\x02 \x01(\x02R\breadRate\x12#\n" +

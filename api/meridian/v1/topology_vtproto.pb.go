@@ -98,6 +98,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.CoreCount = m.CoreCount
 	r.BusyCores = m.BusyCores
 	r.UnavailableCores = m.UnavailableCores
+	r.CollectionsTotal = m.CollectionsTotal
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1090,6 +1091,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.MatchesPeers != that.MatchesPeers {
+		return false
+	}
+	if this.CollectionsTotal != that.CollectionsTotal {
 		return false
 	}
 	if len(this.WrongAddresses) != len(that.WrongAddresses) {
@@ -2590,6 +2594,13 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.CollectionsTotal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionsTotal))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MatchesPeers {
 		i--
@@ -5281,6 +5292,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.MatchesPeers {
 		n += 3
 	}
+	if m.CollectionsTotal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CollectionsTotal))
+	}
 	if len(m.WrongAddresses) > 0 {
 		for _, e := range m.WrongAddresses {
 			l = e.SizeVT()
@@ -7490,6 +7504,25 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MatchesPeers = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionsTotal", wireType)
+			}
+			m.CollectionsTotal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectionsTotal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrongAddresses", wireType)

@@ -36,16 +36,21 @@ func (m *counterMeter) addStatus(status *meridianv1.ClusterStatus) {
 	}
 }
 
-// meterCounters reads the cluster's status from the start of the load until it covers the end.
-func (r *run) meterCounters(ctx context.Context) error {
-	endTime := r.Workload.Duration + reportDelay
-	for elapsed := time.Duration(0); elapsed < endTime+remoteUsageInterval; elapsed += remoteUsageInterval {
+// meterStatus reads the cluster's status from the start of the load until it covers the end.
+func (r *run) meterStatus(ctx context.Context) error {
+	// A status request asks every node, so a large cluster gets fewer of them.
+	const maxSmallNodeCount = 64
+	endTime, interval := r.Workload.Duration+reportDelay, time.Second
+	for elapsed := time.Duration(0); elapsed < endTime+interval; elapsed += interval {
 		if err := r.sleepUntil(ctx, min(elapsed, endTime)); err != nil {
 			return err
 		}
 		// The counters are totals, so the next reading makes up for one that fails.
 		if status, err := r.target.getStatus(ctx); err == nil {
 			r.counters.addStatus(status)
+			if r.events.addStatus(status, time.Since(r.startTime)); len(status.Nodes) > maxSmallNodeCount {
+				interval = remoteUsageInterval
+			}
 		}
 	}
 	return nil

@@ -39,6 +39,7 @@ func (r *Report) PrintCalls(output io.Writer) error {
 	} else if r.StagesError != "" {
 		fmt.Fprintf(table, "No stages: %s\n", r.StagesError)
 	}
+	r.printSlowSeconds(table)
 	for _, name := range workload.SortKeys(r.ErrorCounts) {
 		fmt.Fprintf(table, "%d %s\n", r.ErrorCounts[name], name)
 	}

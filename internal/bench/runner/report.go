@@ -31,6 +31,7 @@ type Report struct {
 	LongestStallMs     int     `json:"longest_stall_ms"`
 	ElectionCount      uint64  `json:"election_count"`
 	WithinLimits       bool    `json:"within_limits"`
+	LatencyLimitMs     float64 `json:"latency_limit_ms"`
 
 	LedgerCPUUsPerAction float64 `json:"ledger_cpu_us_per_action"`
 	LedgerRSSBytes       int64   `json:"ledger_rss_bytes"`
@@ -83,6 +84,7 @@ type Report struct {
 	ByRead   map[string]CallReport `json:"by_read"`
 	Faults   []FaultReport         `json:"faults,omitempty"`
 	Steps    []StepReport          `json:"steps,omitempty"`
+	Events   []Event               `json:"events,omitempty"`
 	Timeline Timeline              `json:"timeline"`
 }
 
@@ -149,6 +151,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 		ReadsPerSecond:     divide(reads.PunctualCount, w.Duration.Seconds()),
 		P50Ms:              actions.Latency.findQuantile(0.5), P99Ms: actions.Latency.findQuantile(0.99),
 		ReadP99Ms: reads.Latency.findQuantile(0.99), ElectionCount: r.counters.electionCount,
+		LatencyLimitMs: 1000 * w.LatencyLimit.Seconds(), Events: r.events.events,
 		PacketsPerAction: divide(int64(r.counters.packetCount), actions.PunctualCount),
 
 		LedgerCPUUsPerAction: divide(r.ledgerUsage.cpuTime.Microseconds(), actions.PunctualCount),
@@ -181,7 +184,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 		report.RoundTripP50Ms, report.RoundTripP99Ms = r.roundTrips.findQuantile(0.5), r.roundTrips.findQuantile(0.99)
 	}
 	report.addCallTypes(total)
-	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
+	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= report.LatencyLimitMs &&
 		float64(actions.RejectedCount) < w.RejectionLimit*float64(actions.Latency.Count)
 	report.addHotBook(w, total)
 	if r.WithNotifications {

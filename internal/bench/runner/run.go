@@ -44,6 +44,7 @@ type run struct {
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
 	counters              counterMeter
+	events                eventMeter
 	stages                stageMeter
 	// roundTrips holds the network's round trips during the run.
 	roundTrips histogram
@@ -211,7 +212,7 @@ func (r *run) applyLoad(ctx context.Context) error {
 			return err
 		}
 		defer stopStageMeter()
-		group.Go(func() error { return r.meterCounters(groupContext) })
+		group.Go(func() error { return r.meterStatus(groupContext) })
 		group.Go(func() error { return r.meterRoundTrips(groupContext) })
 	}
 	if r.ProfileDirectory != "" && r.target.local != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -47,6 +48,9 @@ func (m *cpuMeter) measureLoad(report *meridianv1.NodeReport) {
 		m.startTime, m.startCPUTime, m.startIdleTime = time.Now(), cpuTime, idleTime
 	}
 	report.Usage.CoreCount, report.Usage.BusyCores, report.Usage.UnavailableCores = uint32(coreCount), m.busyCores, m.unavailableCores
+	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(collections)
+	report.Usage.CollectionsTotal = collections[0].Value.Uint64()
 }
 
 // readCPUTime returns the CPU time of the process, or 0 if the operating system does not provide it.
