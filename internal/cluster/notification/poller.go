@@ -22,7 +22,8 @@ const (
 	pollRetryDelay = 4 * pollInterval
 )
 
-// poller follows the notifications of a range of slots, which one shard owns unless it has split since the last reply.
+// poller follows the notifications of a range of slots, which one shard owns unless it has split since the last reply. After a
+// merge that shard has more.
 type poller struct {
 	hub   *Hub
 	slots command.SlotRange
@@ -159,6 +160,9 @@ func (p *poller) handleReply(payload []byte) {
 		p.splitSlots(&header)
 	}
 	p.joinedSerial, p.cursor, p.through = p.polledSerial, header.cursor, header.through
+	if header.lastSlot > p.slots.Last {
+		p.joinNextPoller(&header)
+	}
 	h.flushSubscriptions()
 }
 

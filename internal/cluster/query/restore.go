@@ -60,8 +60,8 @@ func (l Lineage) findIndex(restoreID uint32) int {
 	return slices.IndexFunc(l, func(restore Restore) bool { return restore.ID == restoreID })
 }
 
-// addShard returns the lineage of the shards of l and another one together.
-func (l Lineage) addShard(other Lineage) Lineage {
+// AddShard returns the lineage of the shards of l and another one together.
+func (l Lineage) AddShard(other Lineage) Lineage {
 	for _, added := range other {
 		index := l.findIndex(added.ID)
 		if index < 0 {
@@ -215,7 +215,7 @@ func (s *Service) listTransactionIDs(ctx context.Context, timestamp int64) (tran
 func (s *Service) describeShards(ctx context.Context) (clock int64, lineage Lineage, err error) {
 	replies, err := s.queryEveryShard(ctx, shardRequest{operation: operationGetClock})
 	for _, reply := range replies {
-		clock, lineage = max(clock, reply.clock), lineage.addShard(reply.lineage)
+		clock, lineage = max(clock, reply.clock), lineage.AddShard(reply.lineage)
 	}
 	return clock, lineage, err
 }

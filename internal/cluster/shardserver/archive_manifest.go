@@ -25,8 +25,9 @@ func (s *Server) startManifestProposals() {
 
 func (s *Server) proposeManifest() {
 	s.postAfter(manifestProposalInterval, s.proposeManifest)
-	s.history.SetLeader(s.leadership != 0)
-	if proposal, isNew := s.history.ProposeArchiveManifest(); isNew {
+	// The slots of a frozen shard lead to its successor.
+	s.history.SetLeader(s.leadership != 0 && !s.shard.IsFrozen())
+	if proposal, isNew := s.history.ProposeArchiveManifest(); isNew && !s.shard.IsFrozen() {
 		// The first slot stays with the shard in a split.
 		query := command.Command{Type: command.TypeQuery, Barrier: command.BarrierArchiveManifest, Slot: s.shard.Slots().First, Payload: proposal.Append(nil)}
 		s.options.Cluster.Submit([]routing.Call{{

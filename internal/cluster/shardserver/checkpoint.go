@@ -161,7 +161,7 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 	active.isUrgent.Store(s.checkpoints.isUrgent || s.isSplitting)
 	s.checkpoints.active, s.checkpoints.isRequested, s.checkpoints.isUrgent = active, false, false
 	s.shard.BeginCheckpoint(active.batch)
-	if s.nextSplit.isPreparing && !s.isSplitting {
+	if s.nextSplit.isPreparing && !s.isSplitting || s.merge.id != 0 {
 		s.history.IndexAtNextSync()
 	}
 	s.history.Sync(func(state []byte, err error) {
@@ -236,6 +236,7 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	s.publishStats(0)
 	s.limitMemory(0)
 	s.continueSplitPreparation()
+	s.continueMerge()
 	active.done(nil)
 }
 

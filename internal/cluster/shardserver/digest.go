@@ -85,13 +85,15 @@ func (s *Server) finishEntryDigest() {
 	if s.digester != nil {
 		s.options.OnApplied(s.id, s.appliedIndex, digest.HashPair(hash, s.digester.takeDigest(s.shard)))
 	}
-	if d.flags&digestRestart != 0 {
+	// The digest of a frozen shard is as final as its state.
+	isFinal := s.merge.frozenIndex.Load() != 0
+	if d.flags&digestRestart != 0 && !isFinal {
 		d.chain.value, d.chain.startIndex = initialDigest, s.appliedIndex
 	}
 	if d.flags&digestProtocolState != 0 {
 		hash, d.protocolIndex = digest.HashBytes(hash, s.lifecycle.appendTo(s.shard.AppendState(nil))), s.appliedIndex
 	}
-	if d.chain.value != 0 {
+	if d.chain.value != 0 && !isFinal {
 		d.chain.value = max(1, digest.HashPair(d.chain.value, hash))
 	}
 	if d.flags != 0 || s.appliedIndex%digestIndexInterval == 0 {

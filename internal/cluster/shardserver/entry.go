@@ -55,6 +55,8 @@ const (
 	inputArchiveManifest inputType = 21
 	// inputDigest holds digestFlags.
 	inputDigest inputType = 22
+	// inputMerge holds an encoded shard.Merge, from command.EntryVersion7 on.
+	inputMerge inputType = 25
 	// inputRequestLookup holds a history.RequestLookup for the next command, from command.EntryVersion6 on.
 	inputRequestLookup inputType = 30
 )
@@ -74,6 +76,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputElection:         payloadNumber,
 	inputAdvanceClock:     payloadNumber,
 	inputSplit:            payloadBytes,
+	inputMerge:            payloadBytes,
 	inputSeal:             payloadNumber,
 	inputCheckpoint:       payloadNumber,
 	inputGraceTick:        payloadNumber,
@@ -167,6 +170,8 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.limitMemory(len(data))
 	if s.shard.GetTakenSplit() != nil {
 		s.handOverSplit()
+	} else if s.shard.IsFrozen() && s.merge.frozenIndex.Load() == 0 {
+		s.freeze()
 	}
 }
 
@@ -208,6 +213,9 @@ func visitInputs(reader codec.Reader, visitCommand, visitPacket func([]byte)) {
 }
 
 func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) error {
+	if s.shard.IsFrozen() && s.skipFrozenInput(kind, reader) {
+		return nil
+	}
 	switch kind {
 	case inputCommand:
 		if s.lifecycle.isSealed {
@@ -251,6 +259,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.lifecycle.isSealed = true
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
+	case inputMerge:
+		s.shard.ApplyMerge(reader.Bytes())
 	default:
 		return fmt.Errorf("unknown input type %d", kind)
 	}

@@ -120,7 +120,7 @@ func (s *Server) decodeRead(call routing.Call, c *command.Command) bool {
 
 func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 	switch {
-	case !s.shard.Slots().Contains(c.Slot):
+	case !s.shard.OwnsSlot(c.Slot):
 		s.replies.add(call, routing.StatusWrongShard)
 	case s.shard.IsCredentialRevoked(c.CredentialID):
 		s.replies.add(call, routing.StatusCredentialRevoked)

@@ -70,6 +70,8 @@ type Options struct {
 	// once that is durable or is not needed. After a restart it may be called again for the same child.
 	// It runs on any goroutine.
 	OnSplit func(child Child, done func())
+	// Merges is shared by the replicas of a node. It may be nil if no shard is merged.
+	Merges *MergeCombiner
 	// Revocations, if set, is the node's list of revoked credentials.
 	Revocations RevocationList
 	// BuildID is the result of digest.ComputeBuildID.
@@ -136,7 +138,8 @@ type Server struct {
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
 	appliedIndex uint64
 	nextSplit    splitPreparation
-	// isSplitting is true while a split is handed over, and deferred holds the host's calls meanwhile.
+	merge        mergeState
+	// isSplitting is true while the state of a split or a merge is handed over, and deferred holds the host's calls meanwhile.
 	isSplitting bool
 	deferred    []func()
 	lifecycle   lifecycle
@@ -200,6 +203,9 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
 	s.queries.publisher.SetSource(s.shard)
 	s.publishRevocations()
+	if err := s.openMergeState(); err != nil {
+		return nil, replica.Checkpoint{}, err
+	}
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
 		s.post(s.handOverSplit)
@@ -349,7 +355,7 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
-	s.leadership, s.transmitter, s.nextSplit.input = leadership, nil, nil
+	s.leadership, s.transmitter, s.nextSplit.input, s.merge.input = leadership, nil, nil, nil
 	s.proposer.isRestored.Store(s.lifecycle.isRestored)
 	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
@@ -387,6 +393,7 @@ func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
 func (s *Server) Close(done func()) {
 	if !s.closed {
 		s.closed = true
+		s.options.Merges.removeParent(s)
 		s.cancelRun()
 		s.SetLeadership(0)
 	}

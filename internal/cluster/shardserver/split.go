@@ -6,7 +6,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
@@ -63,11 +62,16 @@ func (s *Server) finishSplit(childDirectory string) {
 	}
 	s.shard.FinishSplit()
 	s.nextSplit = splitPreparation{}
-	s.isSplitting, s.checkpoints.hasForeignRows = false, true
+	s.checkpoints.hasForeignRows = true
 	s.publishStats(0)
 	s.group.RequestCheckpoint()
+	s.finishHandOver()
+}
+
+// finishHandOver runs the deferred tasks.
+func (s *Server) finishHandOver() {
 	deferred := s.deferred
-	s.deferred = nil
+	s.isSplitting, s.deferred = false, nil
 	for _, task := range deferred {
 		task()
 	}
@@ -77,12 +81,7 @@ func (s *Server) finishSplit(childDirectory string) {
 // hold a split that this replica may still have to hand over.
 func (s *Server) deleteForeignRows(slots command.SlotRange) error {
 	for _, foreign := range [...][2]command.Slot{{0, slots.First}, {slots.Last + 1, command.SlotCount}} {
-		hasRows := false
-		s.store.Scan(rows.AppendPrefix(nil, foreign[0], 0), rows.AppendPrefix(nil, foreign[1], 0), func(_, _ []byte) bool {
-			hasRows = true
-			return false
-		})
-		if !hasRows {
+		if foreign[0] == foreign[1] {
 			continue
 		}
 		if err := s.store.DeleteSlots(command.SlotRange{First: foreign[0], Last: foreign[1] - 1}); err != nil {

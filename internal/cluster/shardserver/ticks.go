@@ -44,7 +44,7 @@ func (s *Server) startTicks() {
 
 func (s *Server) runTick() {
 	now := s.options.Runtime.MonotonicTime()
-	if elapsed := now - s.ticks.lastTime; !s.ticks.inFlight && (elapsed >= idleTickInterval || s.shard.IsBusy()) {
+	if elapsed := now - s.ticks.lastTime; !s.ticks.inFlight && (elapsed >= idleTickInterval || s.shard.IsBusy() && !s.shard.IsFrozen()) {
 		elapsed = min(elapsed, idleTickInterval, s.ticks.idleTime+maxBusyTickTime)
 		s.ticks = tickState{lastTime: now, inFlight: true}
 		kind := inputTick
@@ -59,8 +59,12 @@ func (s *Server) runTick() {
 	}
 	s.logKnownRevocations()
 	s.proposer.scheduleRound()
-	s.transmitter.Tick(now)
-	s.probeNextShards()
+	if s.shard.IsFrozen() {
+		s.runFrozenTick()
+	} else {
+		s.transmitter.Tick(now)
+		s.probeNextShards()
+	}
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.flushOutput()

@@ -143,8 +143,8 @@ func (b *Batch) sortChanges(changes []change) (err error) {
 	return err
 }
 
-// writeChanges writes the changes in key order, which is unrelated to that of their memory.
-func (b *Batch) writeChanges(writer *sstable.Writer) error {
+// writeChanges writes the changes in key order, which is unrelated to that of their memory. isSelected may be nil for all.
+func (b *Batch) writeChanges(writer *sstable.Writer, isSelected func(key []byte) bool) error {
 	const prefetchDistance, prefetchBytes = 2, 512
 	changes, ends := partitionChanges(b.listChanges())
 	var start uint32
@@ -161,15 +161,18 @@ func (b *Batch) writeChanges(writer *sstable.Writer) error {
 		later := changes[min(index+prefetchDistance, len(changes)-1)]
 		data := b.chunks[later.chunk][later.offset:]
 		cpucache.PrefetchSlice(data[:min(len(data), prefetchBytes)])
-		if err := b.writeChange(writer, location); err != nil {
+		if err := b.writeChange(writer, location, isSelected); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *Batch) writeChange(writer *sstable.Writer, location change) error {
+func (b *Batch) writeChange(writer *sstable.Writer, location change, isSelected func(key []byte) bool) error {
 	key, value, deleted := b.decodeChange(location)
+	if isSelected != nil && !isSelected(key) {
+		return nil
+	}
 	if b.Throttle.AddBytes(changeCostBytes + len(value)); deleted {
 		return writer.Delete(key)
 	}

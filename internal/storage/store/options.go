@@ -37,6 +37,8 @@ type Options struct {
 	Directory string
 	// Cache is shared by the stores of a node. With nil, the store has a small cache of its own.
 	Cache *Cache
+	// IsBrief disables compactions, for a store that is closed again at once. Close would wait for one.
+	IsBrief bool
 	// Maintenance paces the compactions. With nil they run at full speed.
 	Maintenance *pacing.Budget
 	// Fatal receives a failure after which the replica cannot continue. It may be nil.
@@ -88,7 +90,7 @@ func makePebbleOptions(options Options) *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
-	result.DisableAutomaticCompactions = options.Deterministic
+	result.DisableAutomaticCompactions = options.Deterministic || options.IsBrief
 	result.DisableTableStats = options.Deterministic
 	if options.Deterministic {
 		// The default scheduler's goroutine outlives a failed Open, and would keep a whole simulation in memory.

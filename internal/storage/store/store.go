@@ -14,7 +14,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
@@ -34,10 +33,11 @@ type Store struct {
 	options       Options
 	writerOptions sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
-	// ingestMutex protects the staging file and the sequence numbers of the commit marker and of the last ingestion.
+	// ingestMutex protects the staging file, slotCopy, and the sequence numbers of the commit marker and of the last ingestion.
 	ingestMutex     sync.Mutex
 	committedNumber pebble.SeqNum
 	ingestedNumber  *pebble.SeqNum
+	slotCopy        *SlotCopy
 	// closeMutex protects isClosed, for the verifiers, which may outlive the store.
 	closeMutex sync.Mutex
 	isClosed   bool
@@ -99,20 +99,37 @@ func (s *Store) Commit(batch *Batch) error {
 	if batch.changeCount == 0 {
 		return nil
 	}
-	return s.ingestTable(batch.writeChanges)
+	return s.ingestTable(func(writer *sstable.Writer) error {
+		s.slotCopy.addChanges(batch)
+		return batch.writeChanges(writer, nil)
+	})
 }
 
-// DeleteSlots durably deletes every row of slots.
+// DeleteSlots durably deletes every row of slots. It writes nothing if there is none.
 func (s *Store) DeleteSlots(slots command.SlotRange) error {
-	return s.ingestTable(func(writer *sstable.Writer) error {
-		return writer.DeleteRange(rows.AppendPrefix(nil, slots.First, 0), rows.AppendPrefix(nil, slots.Last+1, 0))
-	})
+	lower, upper := getSlotBounds(slots)
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	hasRows := err == nil && iterator.First()
+	if err == nil {
+		err = iterator.Close()
+	}
+	if !hasRows || err != nil {
+		return wrapError("read", s.options.Directory, s.options.classifyFileError(err))
+	}
+	return s.ingestTable(func(writer *sstable.Writer) error { return writer.DeleteRange(lower, upper) })
 }
 
 func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
 	path := s.options.FS.PathJoin(s.options.Directory, stagingFileName)
+	if err := s.writeTable(path, writeRows); err != nil {
+		return err
+	}
+	return s.ingestFiles(path)
+}
+
+func (s *Store) writeTable(path string, writeRows func(*sstable.Writer) error) error {
 	// Create unlinks an existing file, so a leftover that is still linked to a live table is not overwritten.
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -120,10 +137,14 @@ func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 	}
 	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
-	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
-		return wrapError("write table", s.options.Directory, err)
-	}
-	if err = s.database.Ingest(context.Background(), []string{path}); err == nil {
+	return wrapError("write table", s.options.Directory, errors.Join(writeRows(writer), writer.Close()))
+}
+
+// ingestFiles moves disjoint tables into the store. The caller holds ingestMutex.
+func (s *Store) ingestFiles(paths ...string) error {
+	err := s.database.Ingest(context.Background(), paths)
+	// Tables without rows get no sequence number.
+	if err == nil && *s.ingestedNumber > s.committedNumber {
 		err = s.moveCommitMarker(*s.ingestedNumber)
 	}
 	s.files.setBacklog(s.database.Metrics().Levels[0].Sublevels)
