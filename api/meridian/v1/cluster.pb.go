@@ -481,6 +481,113 @@ func (x *SplitShardResponse) GetNewShard() uint32 {
 	return 0
 }
 
+type MergeShardsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// upper_shard starts at the slot after the last of lower_shard.
+	LowerShard uint32 `protobuf:"varint,1,opt,name=lower_shard,json=lowerShard,proto3" json:"lower_shard,omitempty"`
+	UpperShard uint32 `protobuf:"varint,2,opt,name=upper_shard,json=upperShard,proto3" json:"upper_shard,omitempty"`
+	// Cancels their merge instead. That fails once the shards may have paused for it.
+	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardsRequest) Reset() {
+	*x = MergeShardsRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsRequest) ProtoMessage() {}
+
+func (x *MergeShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsRequest.ProtoReflect.Descriptor instead.
+func (*MergeShardsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MergeShardsRequest) GetLowerShard() uint32 {
+	if x != nil {
+		return x.LowerShard
+	}
+	return 0
+}
+
+func (x *MergeShardsRequest) GetUpperShard() uint32 {
+	if x != nil {
+		return x.UpperShard
+	}
+	return 0
+}
+
+func (x *MergeShardsRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type MergeShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 after a cancellation.
+	NewShard      uint32 `protobuf:"varint,1,opt,name=new_shard,json=newShard,proto3" json:"new_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardsResponse) Reset() {
+	*x = MergeShardsResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsResponse) ProtoMessage() {}
+
+func (x *MergeShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsResponse.ProtoReflect.Descriptor instead.
+func (*MergeShardsResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeShardsResponse) GetNewShard() uint32 {
+	if x != nil {
+		return x.NewShard
+	}
+	return 0
+}
+
 type SetPlacementPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A changed copy of ClusterStatus.policy. The call fails if its version is not the present one, unless nothing else differs.
@@ -491,7 +598,7 @@ type SetPlacementPolicyRequest struct {
 
 func (x *SetPlacementPolicyRequest) Reset() {
 	*x = SetPlacementPolicyRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +610,7 @@ func (x *SetPlacementPolicyRequest) String() string {
 func (*SetPlacementPolicyRequest) ProtoMessage() {}
 
 func (x *SetPlacementPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +623,7 @@ func (x *SetPlacementPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetPlacementPolicyRequest) GetPolicy() *PlacementPolicy {
@@ -534,7 +641,7 @@ type SetPlacementPolicyResponse struct {
 
 func (x *SetPlacementPolicyResponse) Reset() {
 	*x = SetPlacementPolicyResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +653,7 @@ func (x *SetPlacementPolicyResponse) String() string {
 func (*SetPlacementPolicyResponse) ProtoMessage() {}
 
 func (x *SetPlacementPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +666,7 @@ func (x *SetPlacementPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type AcceptClockStepRequest struct {
@@ -572,7 +679,7 @@ type AcceptClockStepRequest struct {
 
 func (x *AcceptClockStepRequest) Reset() {
 	*x = AcceptClockStepRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +691,7 @@ func (x *AcceptClockStepRequest) String() string {
 func (*AcceptClockStepRequest) ProtoMessage() {}
 
 func (x *AcceptClockStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +704,7 @@ func (x *AcceptClockStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockStepRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockStepRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptClockStepRequest) GetStepNs() int64 {
@@ -615,7 +722,7 @@ type AcceptClockStepResponse struct {
 
 func (x *AcceptClockStepResponse) Reset() {
 	*x = AcceptClockStepResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +734,7 @@ func (x *AcceptClockStepResponse) String() string {
 func (*AcceptClockStepResponse) ProtoMessage() {}
 
 func (x *AcceptClockStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +747,7 @@ func (x *AcceptClockStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockStepResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockStepResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type CreateJoinTokenRequest struct {
@@ -653,7 +760,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +772,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +785,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
@@ -697,7 +804,7 @@ type CreateJoinTokenResponse struct {
 
 func (x *CreateJoinTokenResponse) Reset() {
 	*x = CreateJoinTokenResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +816,7 @@ func (x *CreateJoinTokenResponse) String() string {
 func (*CreateJoinTokenResponse) ProtoMessage() {}
 
 func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +829,7 @@ func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateJoinTokenResponse) GetToken() string {
@@ -742,7 +849,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +861,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +874,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordBackupRequest) GetAgeMs() uint64 {
@@ -785,7 +892,7 @@ type RecordBackupResponse struct {
 
 func (x *RecordBackupResponse) Reset() {
 	*x = RecordBackupResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +904,7 @@ func (x *RecordBackupResponse) String() string {
 func (*RecordBackupResponse) ProtoMessage() {}
 
 func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +917,7 @@ func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -822,7 +929,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +941,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +954,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinalizeUpgradeRequest) GetVersion() uint32 {
@@ -865,7 +972,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +984,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +997,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type VerifyBinaryResponse struct {
@@ -901,7 +1008,7 @@ type VerifyBinaryResponse struct {
 
 func (x *VerifyBinaryResponse) Reset() {
 	*x = VerifyBinaryResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1020,7 @@ func (x *VerifyBinaryResponse) String() string {
 func (*VerifyBinaryResponse) ProtoMessage() {}
 
 func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1033,7 @@ func (x *VerifyBinaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBinaryResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBinaryResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type JoinRequest struct {
@@ -945,7 +1052,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1064,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1077,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -1023,7 +1130,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1142,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1155,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -1087,7 +1194,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1206,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[21]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1219,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type ClusterStatus struct {
@@ -1146,13 +1253,17 @@ type ClusterStatus struct {
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
 	RequiredVersion uint32           `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	Policy          *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Grows with each split and merge. It is 0 from a node of an earlier release than cluster version 6.
+	SlotMapVersion uint64 `protobuf:"varint,71,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
+	// The shards that were merged into others, by ID.
+	RetiredShards []*RetiredShard `protobuf:"bytes,72,rep,name=retired_shards,json=retiredShards,proto3" json:"retired_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1275,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[22]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1288,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1299,6 +1410,20 @@ func (x *ClusterStatus) GetPolicy() *PlacementPolicy {
 	return nil
 }
 
+func (x *ClusterStatus) GetSlotMapVersion() uint64 {
+	if x != nil {
+		return x.SlotMapVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRetiredShards() []*RetiredShard {
+	if x != nil {
+		return x.RetiredShards
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1317,7 +1442,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1454,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[23]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1467,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1419,7 +1544,9 @@ type GroupStatus struct {
 	// The leader has not begun to serve, or has applied no entry for 2 s.
 	Stalled bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Unset without a leader.
-	Load          *ShardLoad       `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	Load *ShardLoad `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	// The lower neighbor with which the shard is being merged, or 0.
+	MergesWith    uint32           `protobuf:"varint,72,opt,name=merges_with,json=mergesWith,proto3" json:"merges_with,omitempty"`
 	LastChange    *PlacementChange `protobuf:"bytes,71,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1427,7 +1554,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1566,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[24]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1579,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1532,6 +1659,13 @@ func (x *GroupStatus) GetLoad() *ShardLoad {
 	return nil
 }
 
+func (x *GroupStatus) GetMergesWith() uint32 {
+	if x != nil {
+		return x.MergesWith
+	}
+	return 0
+}
+
 func (x *GroupStatus) GetLastChange() *PlacementChange {
 	if x != nil {
 		return x.LastChange
@@ -1554,7 +1688,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1700,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[25]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1713,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1629,7 +1763,7 @@ type RotateAuthorityRequest struct {
 
 func (x *RotateAuthorityRequest) Reset() {
 	*x = RotateAuthorityRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1775,7 @@ func (x *RotateAuthorityRequest) String() string {
 func (*RotateAuthorityRequest) ProtoMessage() {}
 
 func (x *RotateAuthorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[26]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1788,7 @@ func (x *RotateAuthorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateAuthorityRequest.ProtoReflect.Descriptor instead.
 func (*RotateAuthorityRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RotateAuthorityRequest) GetFinish() bool {
@@ -1681,7 +1815,7 @@ type RotateAuthorityResponse struct {
 
 func (x *RotateAuthorityResponse) Reset() {
 	*x = RotateAuthorityResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1827,7 @@ func (x *RotateAuthorityResponse) String() string {
 func (*RotateAuthorityResponse) ProtoMessage() {}
 
 func (x *RotateAuthorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[27]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1840,7 @@ func (x *RotateAuthorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateAuthorityResponse.ProtoReflect.Descriptor instead.
 func (*RotateAuthorityResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RotateAuthorityResponse) GetGeneration() uint32 {
@@ -1741,6 +1875,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"1\n" +
 	"\x12SplitShardResponse\x12\x1b\n" +
+	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"n\n" +
+	"\x12MergeShardsRequest\x12\x1f\n" +
+	"\vlower_shard\x18\x01 \x01(\rR\n" +
+	"lowerShard\x12\x1f\n" +
+	"\vupper_shard\x18\x02 \x01(\rR\n" +
+	"upperShard\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"2\n" +
+	"\x13MergeShardsResponse\x12\x1b\n" +
 	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"Q\n" +
 	"\x19SetPlacementPolicyRequest\x124\n" +
 	"\x06policy\x18\x01 \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\x1c\n" +
@@ -1770,7 +1912,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\xc1\x05\n" +
+	"\x10GetStatusRequest\"\xad\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1790,7 +1932,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\fformation_id\x18\x14 \x01(\tR\vformationId\x12%\n" +
 	"\x0eactive_version\x18\x1e \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x124\n" +
-	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\"\xbc\x02\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x12(\n" +
+	"\x10slot_map_version\x18G \x01(\x04R\x0eslotMapVersion\x12@\n" +
+	"\x0eretired_shards\x18H \x03(\v2\x19.meridian.v1.RetiredShardR\rretiredShards\"\xbc\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -1800,7 +1944,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x12/\n" +
-	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xb2\x03\n" +
+	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xd3\x03\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1814,7 +1958,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tplacement\x18\t \x03(\rR\tplacement\x12\x18\n" +
 	"\astalled\x18\n" +
 	" \x01(\bR\astalled\x12*\n" +
-	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12=\n" +
+	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12\x1f\n" +
+	"\vmerges_with\x18H \x01(\rR\n" +
+	"mergesWith\x12=\n" +
 	"\vlast_change\x18G \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
 	"lastChange\"\xad\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
@@ -1840,12 +1986,13 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xb1\x06\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x83\a\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
-	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12e\n" +
+	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12P\n" +
+	"\vMergeShards\x12\x1f.meridian.v1.MergeShardsRequest\x1a .meridian.v1.MergeShardsResponse\x12e\n" +
 	"\x12SetPlacementPolicy\x12&.meridian.v1.SetPlacementPolicyRequest\x1a'.meridian.v1.SetPlacementPolicyResponse\x12\\\n" +
 	"\x0fAcceptClockStep\x12#.meridian.v1.AcceptClockStepRequest\x1a$.meridian.v1.AcceptClockStepResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
@@ -1871,7 +2018,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),                 // 0: meridian.v1.ReplicaHealth
 	(*PeerAddresses)(nil),              // 1: meridian.v1.PeerAddresses
@@ -1882,86 +2029,92 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*ConfirmDiskResponse)(nil),        // 6: meridian.v1.ConfirmDiskResponse
 	(*SplitShardRequest)(nil),          // 7: meridian.v1.SplitShardRequest
 	(*SplitShardResponse)(nil),         // 8: meridian.v1.SplitShardResponse
-	(*SetPlacementPolicyRequest)(nil),  // 9: meridian.v1.SetPlacementPolicyRequest
-	(*SetPlacementPolicyResponse)(nil), // 10: meridian.v1.SetPlacementPolicyResponse
-	(*AcceptClockStepRequest)(nil),     // 11: meridian.v1.AcceptClockStepRequest
-	(*AcceptClockStepResponse)(nil),    // 12: meridian.v1.AcceptClockStepResponse
-	(*CreateJoinTokenRequest)(nil),     // 13: meridian.v1.CreateJoinTokenRequest
-	(*CreateJoinTokenResponse)(nil),    // 14: meridian.v1.CreateJoinTokenResponse
-	(*RecordBackupRequest)(nil),        // 15: meridian.v1.RecordBackupRequest
-	(*RecordBackupResponse)(nil),       // 16: meridian.v1.RecordBackupResponse
-	(*FinalizeUpgradeRequest)(nil),     // 17: meridian.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),    // 18: meridian.v1.FinalizeUpgradeResponse
-	(*VerifyBinaryResponse)(nil),       // 19: meridian.v1.VerifyBinaryResponse
-	(*JoinRequest)(nil),                // 20: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),               // 21: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),           // 22: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),              // 23: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),                 // 24: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),                // 25: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),              // 26: meridian.v1.ReplicaStatus
-	(*RotateAuthorityRequest)(nil),     // 27: meridian.v1.RotateAuthorityRequest
-	(*RotateAuthorityResponse)(nil),    // 28: meridian.v1.RotateAuthorityResponse
-	(*Topology)(nil),                   // 29: meridian.v1.Topology
-	(NodeState)(0),                     // 30: meridian.v1.NodeState
-	(*PlacementPolicy)(nil),            // 31: meridian.v1.PlacementPolicy
-	(*NodeLocation)(nil),               // 32: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),                 // 33: meridian.v1.NodeBinary
-	(*NodeUsage)(nil),                  // 34: meridian.v1.NodeUsage
-	(*ShardLoad)(nil),                  // 35: meridian.v1.ShardLoad
-	(*PlacementChange)(nil),            // 36: meridian.v1.PlacementChange
+	(*MergeShardsRequest)(nil),         // 9: meridian.v1.MergeShardsRequest
+	(*MergeShardsResponse)(nil),        // 10: meridian.v1.MergeShardsResponse
+	(*SetPlacementPolicyRequest)(nil),  // 11: meridian.v1.SetPlacementPolicyRequest
+	(*SetPlacementPolicyResponse)(nil), // 12: meridian.v1.SetPlacementPolicyResponse
+	(*AcceptClockStepRequest)(nil),     // 13: meridian.v1.AcceptClockStepRequest
+	(*AcceptClockStepResponse)(nil),    // 14: meridian.v1.AcceptClockStepResponse
+	(*CreateJoinTokenRequest)(nil),     // 15: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil),    // 16: meridian.v1.CreateJoinTokenResponse
+	(*RecordBackupRequest)(nil),        // 17: meridian.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),       // 18: meridian.v1.RecordBackupResponse
+	(*FinalizeUpgradeRequest)(nil),     // 19: meridian.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),    // 20: meridian.v1.FinalizeUpgradeResponse
+	(*VerifyBinaryResponse)(nil),       // 21: meridian.v1.VerifyBinaryResponse
+	(*JoinRequest)(nil),                // 22: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),               // 23: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),           // 24: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),              // 25: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),                 // 26: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),                // 27: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),              // 28: meridian.v1.ReplicaStatus
+	(*RotateAuthorityRequest)(nil),     // 29: meridian.v1.RotateAuthorityRequest
+	(*RotateAuthorityResponse)(nil),    // 30: meridian.v1.RotateAuthorityResponse
+	(*Topology)(nil),                   // 31: meridian.v1.Topology
+	(NodeState)(0),                     // 32: meridian.v1.NodeState
+	(*PlacementPolicy)(nil),            // 33: meridian.v1.PlacementPolicy
+	(*NodeLocation)(nil),               // 34: meridian.v1.NodeLocation
+	(*NodeBinary)(nil),                 // 35: meridian.v1.NodeBinary
+	(*RetiredShard)(nil),               // 36: meridian.v1.RetiredShard
+	(*NodeUsage)(nil),                  // 37: meridian.v1.NodeUsage
+	(*ShardLoad)(nil),                  // 38: meridian.v1.ShardLoad
+	(*PlacementChange)(nil),            // 39: meridian.v1.PlacementChange
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	29, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
-	30, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	31, // 3: meridian.v1.SetPlacementPolicyRequest.policy:type_name -> meridian.v1.PlacementPolicy
-	32, // 4: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	33, // 5: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
-	29, // 6: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	24, // 7: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	25, // 8: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	25, // 9: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	31, // 10: meridian.v1.ClusterStatus.policy:type_name -> meridian.v1.PlacementPolicy
-	32, // 11: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	30, // 12: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	34, // 13: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	33, // 14: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
-	26, // 15: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	35, // 16: meridian.v1.GroupStatus.load:type_name -> meridian.v1.ShardLoad
-	36, // 17: meridian.v1.GroupStatus.last_change:type_name -> meridian.v1.PlacementChange
-	0,  // 18: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	22, // 19: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	3,  // 20: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	5,  // 21: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	7,  // 22: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 23: meridian.v1.Admin.SetPlacementPolicy:input_type -> meridian.v1.SetPlacementPolicyRequest
-	11, // 24: meridian.v1.Admin.AcceptClockStep:input_type -> meridian.v1.AcceptClockStepRequest
-	13, // 25: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	15, // 26: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	17, // 27: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
-	27, // 28: meridian.v1.Admin.RotateAuthority:input_type -> meridian.v1.RotateAuthorityRequest
-	33, // 29: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
-	20, // 30: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 31: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	23, // 32: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 33: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 34: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 35: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 36: meridian.v1.Admin.SetPlacementPolicy:output_type -> meridian.v1.SetPlacementPolicyResponse
-	12, // 37: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
-	14, // 38: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	16, // 39: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	18, // 40: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
-	28, // 41: meridian.v1.Admin.RotateAuthority:output_type -> meridian.v1.RotateAuthorityResponse
-	19, // 42: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
-	21, // 43: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 44: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	31, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	32, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	33, // 3: meridian.v1.SetPlacementPolicyRequest.policy:type_name -> meridian.v1.PlacementPolicy
+	34, // 4: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	35, // 5: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
+	31, // 6: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	26, // 7: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	27, // 8: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	27, // 9: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	33, // 10: meridian.v1.ClusterStatus.policy:type_name -> meridian.v1.PlacementPolicy
+	36, // 11: meridian.v1.ClusterStatus.retired_shards:type_name -> meridian.v1.RetiredShard
+	34, // 12: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	32, // 13: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	37, // 14: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	35, // 15: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
+	28, // 16: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	38, // 17: meridian.v1.GroupStatus.load:type_name -> meridian.v1.ShardLoad
+	39, // 18: meridian.v1.GroupStatus.last_change:type_name -> meridian.v1.PlacementChange
+	0,  // 19: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	24, // 20: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 21: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 22: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 23: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 24: meridian.v1.Admin.MergeShards:input_type -> meridian.v1.MergeShardsRequest
+	11, // 25: meridian.v1.Admin.SetPlacementPolicy:input_type -> meridian.v1.SetPlacementPolicyRequest
+	13, // 26: meridian.v1.Admin.AcceptClockStep:input_type -> meridian.v1.AcceptClockStepRequest
+	15, // 27: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	17, // 28: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	19, // 29: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
+	29, // 30: meridian.v1.Admin.RotateAuthority:input_type -> meridian.v1.RotateAuthorityRequest
+	35, // 31: meridian.v1.Membership.VerifyBinary:input_type -> meridian.v1.NodeBinary
+	22, // 32: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 33: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	25, // 34: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 35: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 36: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 37: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 38: meridian.v1.Admin.MergeShards:output_type -> meridian.v1.MergeShardsResponse
+	12, // 39: meridian.v1.Admin.SetPlacementPolicy:output_type -> meridian.v1.SetPlacementPolicyResponse
+	14, // 40: meridian.v1.Admin.AcceptClockStep:output_type -> meridian.v1.AcceptClockStepResponse
+	16, // 41: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	18, // 42: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	20, // 43: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
+	30, // 44: meridian.v1.Admin.RotateAuthority:output_type -> meridian.v1.RotateAuthorityResponse
+	21, // 45: meridian.v1.Membership.VerifyBinary:output_type -> meridian.v1.VerifyBinaryResponse
+	23, // 46: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 47: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -1976,7 +2129,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -130,6 +130,7 @@ const (
 	Admin_SetNodeState_FullMethodName       = "/meridian.v1.Admin/SetNodeState"
 	Admin_ConfirmDisk_FullMethodName        = "/meridian.v1.Admin/ConfirmDisk"
 	Admin_SplitShard_FullMethodName         = "/meridian.v1.Admin/SplitShard"
+	Admin_MergeShards_FullMethodName        = "/meridian.v1.Admin/MergeShards"
 	Admin_SetPlacementPolicy_FullMethodName = "/meridian.v1.Admin/SetPlacementPolicy"
 	Admin_AcceptClockStep_FullMethodName    = "/meridian.v1.Admin/AcceptClockStep"
 	Admin_CreateJoinToken_FullMethodName    = "/meridian.v1.Admin/CreateJoinToken"
@@ -152,6 +153,10 @@ type AdminClient interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
+	// MergeShards replaces two neighboring shards by a new one, and returns when that exists. It first moves the replicas of the
+	// upper shard to the nodes of the lower. Merges run one at a time. One that was accepted goes on even if the call fails,
+	// and a repeat waits for it again.
+	MergeShards(ctx context.Context, in *MergeShardsRequest, opts ...grpc.CallOption) (*MergeShardsResponse, error)
 	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.
 	SetPlacementPolicy(ctx context.Context, in *SetPlacementPolicyRequest, opts ...grpc.CallOption) (*SetPlacementPolicyResponse, error)
 	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
@@ -201,6 +206,16 @@ func (c *adminClient) SplitShard(ctx context.Context, in *SplitShardRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitShardResponse)
 	err := c.cc.Invoke(ctx, Admin_SplitShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) MergeShards(ctx context.Context, in *MergeShardsRequest, opts ...grpc.CallOption) (*MergeShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeShardsResponse)
+	err := c.cc.Invoke(ctx, Admin_MergeShards_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -281,6 +296,10 @@ type AdminServer interface {
 	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
+	// MergeShards replaces two neighboring shards by a new one, and returns when that exists. It first moves the replicas of the
+	// upper shard to the nodes of the lower. Merges run one at a time. One that was accepted goes on even if the call fails,
+	// and a repeat waits for it again.
+	MergeShards(context.Context, *MergeShardsRequest) (*MergeShardsResponse, error)
 	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.
 	SetPlacementPolicy(context.Context, *SetPlacementPolicyRequest) (*SetPlacementPolicyResponse, error)
 	// AcceptClockStep declares that the system clocks are right after a step, so that the cluster's time follows them. It
@@ -314,6 +333,9 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
+}
+func (UnimplementedAdminServer) MergeShards(context.Context, *MergeShardsRequest) (*MergeShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeShards not implemented")
 }
 func (UnimplementedAdminServer) SetPlacementPolicy(context.Context, *SetPlacementPolicyRequest) (*SetPlacementPolicyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPlacementPolicy not implemented")
@@ -404,6 +426,24 @@ func _Admin_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SplitShard(ctx, req.(*SplitShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_MergeShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MergeShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MergeShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MergeShards(ctx, req.(*MergeShardsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -534,6 +574,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShard",
 			Handler:    _Admin_SplitShard_Handler,
+		},
+		{
+			MethodName: "MergeShards",
+			Handler:    _Admin_MergeShards_Handler,
 		},
 		{
 			MethodName: "SetPlacementPolicy",

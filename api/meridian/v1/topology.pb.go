@@ -747,7 +747,7 @@ type PlacementPolicy struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Only failures, drains and a change of replica_count move replicas and leaders, and no shard is split automatically.
 	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
-	// No shard is split automatically.
+	// No shard is split or merged automatically.
 	SplitsPaused bool `protobuf:"varint,3,opt,name=splits_paused,json=splitsPaused,proto3" json:"splits_paused,omitempty"`
 	// A shard's leader is in the first of these sites in which it has a healthy replica.
 	LeaderSites []string `protobuf:"bytes,4,rep,name=leader_sites,json=leaderSites,proto3" json:"leader_sites,omitempty"`
@@ -755,8 +755,10 @@ type PlacementPolicy struct {
 	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// If not 0, a shard with this many commands a second is split even if it is not busy.
 	SplitCommandRate uint32 `protobuf:"varint,6,opt,name=split_command_rate,json=splitCommandRate,proto3" json:"split_command_rate,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How long both sides of an automatic split must be cold before they are merged again. 0 stands for 25 hours.
+	MergeDelayMs  uint64 `protobuf:"varint,7,opt,name=merge_delay_ms,json=mergeDelayMs,proto3" json:"merge_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacementPolicy) Reset() {
@@ -827,6 +829,13 @@ func (x *PlacementPolicy) GetReplicaCount() uint32 {
 func (x *PlacementPolicy) GetSplitCommandRate() uint32 {
 	if x != nil {
 		return x.SplitCommandRate
+	}
+	return 0
+}
+
+func (x *PlacementPolicy) GetMergeDelayMs() uint64 {
+	if x != nil {
+		return x.MergeDelayMs
 	}
 	return 0
 }
@@ -1003,7 +1012,7 @@ func (x *DuplicateProcess) GetPeerAddress() string {
 }
 
 // Topology is the state of the topology group at version, or, if base_version is not 0, the records
-// that changed after base_version. Records are sorted by ID. Only expired credentials are ever deleted.
+// that changed after base_version. Records are sorted by ID. Only expired credentials, and the groups in retired_shards, are ever deleted.
 type Topology struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1026,6 +1035,8 @@ type Topology struct {
 	Branches []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
 	// Unset until an operator changes it.
 	Policy *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
+	// From cluster version 6.
+	RetiredShards []*RetiredShard `protobuf:"bytes,71,rep,name=retired_shards,json=retiredShards,proto3" json:"retired_shards,omitempty"`
 	// Unset until the first rotation.
 	Authority     *AuthorityState `protobuf:"bytes,90,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1149,6 +1160,13 @@ func (x *Topology) GetBranches() []*TopologyBranch {
 func (x *Topology) GetPolicy() *PlacementPolicy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *Topology) GetRetiredShards() []*RetiredShard {
+	if x != nil {
+		return x.RetiredShards
 	}
 	return nil
 }
@@ -1681,11 +1699,15 @@ type GroupRecord struct {
 	InitialVoters []*InitialVoter `protobuf:"bytes,8,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
 	// The shard that will take this one's upper slots, until it exists. At most one shard has a child.
 	Child *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
-	// The shard from which this one was split, or 0.
-	Parent        uint32           `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
-	LastChange    *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shard from which this one was split, the upper one of those from which it was merged, or 0.
+	Parent uint32 `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The merge of this shard with its lower neighbor, until the merged shard exists. At most one shard has one.
+	Merge *ShardMerge `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
+	// An automatic split has made the boundary at first_slot, so an automatic merge may remove it.
+	HasAutomaticBoundary bool             `protobuf:"varint,12,opt,name=has_automatic_boundary,json=hasAutomaticBoundary,proto3" json:"has_automatic_boundary,omitempty"`
+	LastChange           *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -1788,11 +1810,236 @@ func (x *GroupRecord) GetParent() uint32 {
 	return 0
 }
 
+func (x *GroupRecord) GetMerge() *ShardMerge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetHasAutomaticBoundary() bool {
+	if x != nil {
+		return x.HasAutomaticBoundary
+	}
+	return false
+}
+
 func (x *GroupRecord) GetLastChange() *PlacementChange {
 	if x != nil {
 		return x.LastChange
 	}
 	return nil
+}
+
+type ShardMerge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	Id    uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lower uint32 `protobuf:"varint,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	// No operator has asked for it.
+	Automatic bool `protobuf:"varint,3,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	// The new shard. It is set once both shards are on the same nodes and prepared. From then on the merge cannot be cancelled.
+	Merged        *GroupRecord `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMerge) Reset() {
+	*x = ShardMerge{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMerge) ProtoMessage() {}
+
+func (x *ShardMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMerge.ProtoReflect.Descriptor instead.
+func (*ShardMerge) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ShardMerge) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ShardMerge) GetLower() uint32 {
+	if x != nil {
+		return x.Lower
+	}
+	return 0
+}
+
+func (x *ShardMerge) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
+func (x *ShardMerge) GetMerged() *GroupRecord {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
+// RetiredShard is a shard that was merged into another. Its ID is never used again.
+type RetiredShard struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Successor uint32                 `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The last log entry that changed its state.
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The successor has all its replicas, so the nodes delete those of this shard.
+	Released      bool `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredShard) Reset() {
+	*x = RetiredShard{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredShard) ProtoMessage() {}
+
+func (x *RetiredShard) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredShard.ProtoReflect.Descriptor instead.
+func (*RetiredShard) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetiredShard) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RetiredShard) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetiredShard) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *RetiredShard) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *RetiredShard) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+// MergeRequest plans the merge of two neighboring shards, or cancels it.
+type MergeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lower         uint32                 `protobuf:"varint,1,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper         uint32                 `protobuf:"varint,2,opt,name=upper,proto3" json:"upper,omitempty"`
+	Cancel        bool                   `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRequest) Reset() {
+	*x = MergeRequest{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRequest) ProtoMessage() {}
+
+func (x *MergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
+func (*MergeRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MergeRequest) GetLower() uint32 {
+	if x != nil {
+		return x.Lower
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetUpper() uint32 {
+	if x != nil {
+		return x.Upper
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 type InitialVoter struct {
@@ -1806,7 +2053,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +2065,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2078,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1858,7 +2105,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2117,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2130,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1923,7 +2170,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2182,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2195,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -2050,14 +2297,18 @@ type ReplicaReport struct {
 	// Only from a leader: the nodes whose digests differ from its own, while no digest has a majority.
 	DisputingNodes []uint32 `protobuf:"varint,31,rep,packed,name=disputing_nodes,json=disputingNodes,proto3" json:"disputing_nodes,omitempty"`
 	// Only from the leader of a shard.
-	Load          *ShardLoad `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	Load *ShardLoad `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
+	// The ShardMerge for which the replica has prepared its files, or 0.
+	PreparedMerge uint64 `protobuf:"fixed64,71,opt,name=prepared_merge,json=preparedMerge,proto3" json:"prepared_merge,omitempty"`
+	// The log entry at which a merge has frozen the replica's state, or 0.
+	FrozenIndex   uint64 `protobuf:"varint,72,opt,name=frozen_index,json=frozenIndex,proto3" json:"frozen_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2320,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2333,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2232,6 +2483,20 @@ func (x *ReplicaReport) GetLoad() *ShardLoad {
 	return nil
 }
 
+func (x *ReplicaReport) GetPreparedMerge() uint64 {
+	if x != nil {
+		return x.PreparedMerge
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetFrozenIndex() uint64 {
+	if x != nil {
+		return x.FrozenIndex
+	}
+	return 0
+}
+
 type MemberReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -2249,7 +2514,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2526,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2539,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -2355,7 +2620,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2632,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2645,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2484,6 +2749,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_RecordBackup
 	//	*TopologyRequest_FinalizeUpgrade
 	//	*TopologyRequest_SetPolicy
+	//	*TopologyRequest_MergeShards
 	//	*TopologyRequest_SetAuthority
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -2492,7 +2758,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2770,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2783,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -2663,6 +2929,15 @@ func (x *TopologyRequest) GetSetPolicy() *PlacementPolicy {
 	return nil
 }
 
+func (x *TopologyRequest) GetMergeShards() *MergeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_MergeShards); ok {
+			return x.MergeShards
+		}
+	}
+	return nil
+}
+
 func (x *TopologyRequest) GetSetAuthority() *AuthorityState {
 	if x != nil {
 		if x, ok := x.Body.(*TopologyRequest_SetAuthority); ok {
@@ -2736,6 +3011,11 @@ type TopologyRequest_SetPolicy struct {
 	SetPolicy *PlacementPolicy `protobuf:"bytes,70,opt,name=set_policy,json=setPolicy,proto3,oneof"`
 }
 
+type TopologyRequest_MergeShards struct {
+	// For the leader.
+	MergeShards *MergeRequest `protobuf:"bytes,71,opt,name=merge_shards,json=mergeShards,proto3,oneof"`
+}
+
 type TopologyRequest_SetAuthority struct {
 	// For the leader: replaces the authority, if this is its next step.
 	SetAuthority *AuthorityState `protobuf:"bytes,90,opt,name=set_authority,json=setAuthority,proto3,oneof"`
@@ -2765,6 +3045,8 @@ func (*TopologyRequest_FinalizeUpgrade) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetPolicy) isTopologyRequest_Body() {}
 
+func (*TopologyRequest_MergeShards) isTopologyRequest_Body() {}
+
 func (*TopologyRequest_SetAuthority) isTopologyRequest_Body() {}
 
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
@@ -2781,7 +3063,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +3075,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +3088,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -2853,7 +3135,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[25]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3147,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[25]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3160,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -2986,14 +3268,15 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x05slots\x18\x04 \x03(\v2\x15.meridian.v1.SlotLoadR\x05slots\"=\n" +
 	"\bSlotLoad\x12\x1b\n" +
 	"\tlast_slot\x18\x01 \x01(\rR\blastSlot\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05share\"\xde\x01\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share\"\x84\x02\n" +
 	"\x0fPlacementPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12#\n" +
 	"\rsplits_paused\x18\x03 \x01(\bR\fsplitsPaused\x12!\n" +
 	"\fleader_sites\x18\x04 \x03(\tR\vleaderSites\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12,\n" +
-	"\x12split_command_rate\x18\x06 \x01(\rR\x10splitCommandRate\"G\n" +
+	"\x12split_command_rate\x18\x06 \x01(\rR\x10splitCommandRate\x12$\n" +
+	"\x0emerge_delay_ms\x18\a \x01(\x04R\fmergeDelayMs\"G\n" +
 	"\x0fPlacementChange\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"a\n" +
@@ -3003,7 +3286,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rpeer_delay_us\x18\x03 \x01(\x04R\vpeerDelayUs\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xa3\x05\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xe5\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -3017,7 +3300,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0eactive_version\x18\x14 \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\x127\n" +
 	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\x124\n" +
-	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x129\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x12@\n" +
+	"\x0eretired_shards\x18G \x03(\v2\x19.meridian.v1.RetiredShardR\rretiredShards\x129\n" +
 	"\tauthority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateR\tauthority\"\x8c\x01\n" +
 	"\x0eTopologyBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
@@ -3062,7 +3346,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12\x12\n" +
-	"\x04slow\x18P \x01(\bR\x04slow\"\xa5\x03\n" +
+	"\x04slow\x18P \x01(\bR\x04slow\"\x8a\x04\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -3075,9 +3359,28 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\x12.\n" +
 	"\x05child\x18\t \x01(\v2\x18.meridian.v1.GroupRecordR\x05child\x12\x16\n" +
 	"\x06parent\x18\n" +
-	" \x01(\rR\x06parent\x12=\n" +
+	" \x01(\rR\x06parent\x12-\n" +
+	"\x05merge\x18\v \x01(\v2\x17.meridian.v1.ShardMergeR\x05merge\x124\n" +
+	"\x16has_automatic_boundary\x18\f \x01(\bR\x14hasAutomaticBoundary\x12=\n" +
 	"\vlast_change\x18F \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
-	"lastChange\"D\n" +
+	"lastChange\"\x82\x01\n" +
+	"\n" +
+	"ShardMerge\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\rR\x05lower\x12\x1c\n" +
+	"\tautomatic\x18\x03 \x01(\bR\tautomatic\x120\n" +
+	"\x06merged\x18\x04 \x01(\v2\x18.meridian.v1.GroupRecordR\x06merged\"\x91\x01\n" +
+	"\fRetiredShard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tsuccessor\x18\x03 \x01(\rR\tsuccessor\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"R\n" +
+	"\fMergeRequest\x12\x14\n" +
+	"\x05lower\x18\x01 \x01(\rR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x02 \x01(\rR\x05upper\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"D\n" +
 	"\fInitialVoter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
@@ -3096,7 +3399,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
 	"\bstopping\x18\x16 \x01(\bR\bstopping\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xdb\x05\n" +
+	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xa5\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3121,7 +3424,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\x12%\n" +
 	"\x0edamaged_memory\x18\x1e \x01(\bR\rdamagedMemory\x12'\n" +
 	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\x12*\n" +
-	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\"\xd1\x01\n" +
+	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12%\n" +
+	"\x0eprepared_merge\x18G \x01(\x06R\rpreparedMerge\x12!\n" +
+	"\ffrozen_index\x18H \x01(\x04R\vfrozenIndex\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -3145,7 +3450,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
 	" \x01(\x06R\vechoedStamp\x127\n" +
-	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\x89\x06\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\xc9\x06\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -3165,7 +3470,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackup\x12+\n" +
 	"\x10finalize_upgrade\x18\x1e \x01(\rH\x00R\x0ffinalizeUpgrade\x12=\n" +
 	"\n" +
-	"set_policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyH\x00R\tsetPolicy\x12B\n" +
+	"set_policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyH\x00R\tsetPolicy\x12>\n" +
+	"\fmerge_shards\x18G \x01(\v2\x19.meridian.v1.MergeRequestH\x00R\vmergeShards\x12B\n" +
 	"\rset_authority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateH\x00R\fsetAuthorityB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
@@ -3200,7 +3506,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -3220,16 +3526,19 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*RestoreSource)(nil),    // 15: meridian.v1.RestoreSource
 	(*NodeRecord)(nil),       // 16: meridian.v1.NodeRecord
 	(*GroupRecord)(nil),      // 17: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 18: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 19: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 20: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 21: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 22: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 23: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 24: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 25: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 26: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 27: meridian.v1.Credential
+	(*ShardMerge)(nil),       // 18: meridian.v1.ShardMerge
+	(*RetiredShard)(nil),     // 19: meridian.v1.RetiredShard
+	(*MergeRequest)(nil),     // 20: meridian.v1.MergeRequest
+	(*InitialVoter)(nil),     // 21: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 22: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 23: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 24: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 25: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 26: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 27: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 28: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 29: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 30: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
@@ -3239,42 +3548,46 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	12, // 4: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
 	16, // 5: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
 	17, // 6: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	19, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	22, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
 	11, // 8: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
 	6,  // 9: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	13, // 10: meridian.v1.Topology.authority:type_name -> meridian.v1.AuthorityState
-	15, // 11: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 12: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 13: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 14: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	18, // 15: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	17, // 16: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	7,  // 17: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	27, // 18: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 19: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 20: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	21, // 21: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 22: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	22, // 23: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 24: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	10, // 25: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	20, // 26: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	24, // 27: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	26, // 28: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	11, // 29: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	16, // 30: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	16, // 31: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	27, // 32: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	17, // 33: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	25, // 34: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 35: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	13, // 36: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
-	20, // 37: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 10: meridian.v1.Topology.retired_shards:type_name -> meridian.v1.RetiredShard
+	13, // 11: meridian.v1.Topology.authority:type_name -> meridian.v1.AuthorityState
+	15, // 12: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 13: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 14: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 15: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	21, // 16: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	17, // 17: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	18, // 18: meridian.v1.GroupRecord.merge:type_name -> meridian.v1.ShardMerge
+	7,  // 19: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	17, // 20: meridian.v1.ShardMerge.merged:type_name -> meridian.v1.GroupRecord
+	30, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 22: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 23: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	24, // 24: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 25: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	25, // 26: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 27: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	10, // 28: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	23, // 29: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	27, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	29, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	11, // 32: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	16, // 33: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	16, // 34: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	30, // 35: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	17, // 36: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	28, // 37: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 38: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	20, // 39: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
+	13, // 40: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
+	23, // 41: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3283,7 +3596,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[23].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[26].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3296,6 +3609,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_RecordBackup)(nil),
 		(*TopologyRequest_FinalizeUpgrade)(nil),
 		(*TopologyRequest_SetPolicy)(nil),
+		(*TopologyRequest_MergeShards)(nil),
 		(*TopologyRequest_SetAuthority)(nil),
 	}
 	type x struct{}
@@ -3304,7 +3618,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
