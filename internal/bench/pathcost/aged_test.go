@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,11 +29,11 @@ import (
 )
 
 var (
-	agedSegmentCount = flag.Int("aged-segments", 263_000, "segments of the shard at the end; the default is a year of a shard at 5,000 actions/s")
-	agedSegmentSize  = flag.String("aged-segment-size", "4KiB", "the nodes' --history-segment-size")
+	agedSteps        = flag.String("aged-steps", "5,25,75,200", "the millions of actions at each measurement; the last default has a year's segments of a shard at 5,000 actions/s")
+	agedSegmentSize  = flag.String("aged-segment-size", "32KiB", "the nodes' --history-segment-size")
 	agedLocalSize    = flag.String("aged-local-size", "16MiB", "the nodes' --archive-local-size")
-	agedRate         = flag.Float64("aged-rate", 15_000, "actions per second")
-	agedStepDuration = flag.Duration("aged-step", 2*time.Minute, "the load between two measurements")
+	agedRate         = flag.Float64("aged-rate", 5_000, "actions per second of the workload; the default is the share of one of 12 shards")
+	agedStepDuration = flag.Duration("aged-duration", 20*time.Second, "the duration of the workload at each step")
 )
 
 const (
@@ -51,7 +52,7 @@ type agedFixture struct {
 	actionCount  float64
 }
 
-// BenchmarkAged grows the history of one shard with the workload aged, and prints after each step what must not grow with it.
+// BenchmarkAged grows the history of one shard in steps. After each it runs the workload aged, and prints what must not grow.
 func BenchmarkAged(b *testing.B) {
 	f := &agedFixture{}
 	location, err := url.Parse(clustertest.StartBucket(b))
@@ -63,13 +64,19 @@ func BenchmarkAged(b *testing.B) {
 	}})
 	requireNoError(b, f.cluster.RunCommand(b.Context(), "placement", "pause", "--splits-only"))
 	var oldTime time.Time
-	for usage := (historyUsage{}); usage.segmentCount < *agedSegmentCount; {
-		report := f.applyLoad(b)
-		if oldTime.IsZero() {
-			oldTime = time.Now().Add(-*agedStepDuration / 3)
+	for step := range strings.SplitSeq(*agedSteps, ",") {
+		millions, err := strconv.ParseFloat(step, 64)
+		requireNoError(b, err)
+		addedCount := millions*1e6 - f.actionCount
+		agingTime := timeCall(func() { f.ageHistory(b, int(addedCount)) })
+		fmt.Printf("aged at %.0f actions/s\n", addedCount/agingTime.Seconds())
+		isFirst := oldTime.IsZero()
+		if isFirst {
+			oldTime = time.Now().Add(-agingTime / 3)
 		}
+		report := f.applyLoad(b, isFirst)
 		rssBytes := f.findMaxRSS(b)
-		usage = f.waitUntilFilesSettle(b)
+		usage := f.waitUntilFilesSettle(b)
 		pageTimes := f.timeOldPages(b, oldTime)
 		fmt.Printf("%.1f million actions, %d segments: %d files, %.1f MiB of history, %.1f MiB of filters, %.1f MiB of rows, RSS %d MiB; "+
 			"old page: first %v, median %v, slowest %v; load: %.0f/s, p50 %.1f ms, p99 %.1f ms, worst window %.1f ms\n",
@@ -145,7 +152,7 @@ func (w delayingWriter) Write(data []byte) (int, error) {
 }
 
 // applyLoad runs the workload, which ends with an audit.
-func (f *agedFixture) applyLoad(b *testing.B) *runner.Report {
+func (f *agedFixture) applyLoad(b *testing.B, needsImport bool) *runner.Report {
 	aged, err := workload.Load("aged")
 	requireNoError(b, err)
 	aged.Scale(agedScale)
@@ -154,7 +161,7 @@ func (f *agedFixture) applyLoad(b *testing.B) *runner.Report {
 	aged.Rate = *agedRate
 	report, err := runner.Run(b.Context(), runner.Options{
 		Workload: aged, Seed: uint64(time.Now().UnixNano()), Log: io.Discard, Binary: clustertest.GetBinary(b), SkipVerification: true, BotProcessCount: 2,
-		Remote: &runner.Remote{ClusterDirectory: f.cluster.Directory(), Addresses: f.cluster.Addresses(), SkipImport: f.actionCount > 0, WorkerCount: 1},
+		Remote: &runner.Remote{ClusterDirectory: f.cluster.Directory(), Addresses: f.cluster.Addresses(), SkipImport: !needsImport, WorkerCount: 1},
 	})
 	requireNoError(b, err)
 	requireNoError(b, report.Err())
@@ -254,7 +261,7 @@ func (f *agedFixture) listActors(b *testing.B, oldTime time.Time) (accounts []ui
 	defer cancel()
 	err := f.operator.Feed(ctx, &meridianv1.FeedRequest{StartTimestamp: oldTime.Add(-time.Second).UnixNano()}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
-			if record.Kind == "loot" && len(accounts) < oldPageCount && !slices.Contains(accounts, record.Actor) {
+			if record.Kind == agingKind && len(accounts) < oldPageCount && !slices.Contains(accounts, record.Actor) {
 				accounts = append(accounts, record.Actor)
 			}
 		}
