@@ -41,6 +41,8 @@ Archived runs are merged only once the leader has deleted their local ones, so a
 
 ## Toward merging two shards
 
+[Another design](history-predecessors.md) was built, which needs no archive.
+
 The next release can merge neighbours at a cost independent of age, because nothing in an archived run depends on the log that follows it: it has its own addresses, times and digests.
 
 1. The manifest becomes a list of *strands*: an ID, a slot range, a range of timestamps, and runs as they are now. Today's manifest is one open strand. A split copies the list and narrows the ranges.
