@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Catalog is the game's rules for item types and currencies. A ledger starts without one, and then has no such rules.
+// Catalog is the game's rules for item types, currencies and markets. A ledger starts without one, and then has no such rules.
 // The rules restrict only actions: publishing changes no item, wallet or order. Its encoding has at most 1 MiB.
 type Catalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -35,8 +35,11 @@ type Catalog struct {
 	// At most 64 ranges of accounts that may send and pay what is not transferable, such as mailboxes, vendors and wrecks.
 	// So may every account that has draw locations, such as the escrow of contracts.
 	EscrowAccounts []*IdRange `protobuf:"bytes,4,rep,name=escrow_accounts,json=escrowAccounts,proto3" json:"escrow_accounts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The defined regional markets, in any order, each at most once. No order can be placed or amended in any other but
+	// market 0: CODE_UNDEFINED_TYPE. An empty list sets no rule for markets.
+	Markets       []*MarketRule `protobuf:"bytes,5,rep,name=markets,proto3" json:"markets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -97,6 +100,71 @@ func (x *Catalog) GetEscrowAccounts() []*IdRange {
 	return nil
 }
 
+func (x *Catalog) GetMarkets() []*MarketRule {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+// MarketRule defines a regional market.
+//
+// A hangar at a location is a top-level item whose attributes are "location=" and that location in decimal, without leading
+// zeros. A ";" and any bytes of the game's own may follow.
+type MarketRule struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market uint32                 `protobuf:"varint,1,opt,name=market,proto3" json:"market,omitempty"`
+	// Unless it is 0, a new order is rejected with CODE_WRONG_LOCATION if its stack is not inside a hangar at this location, at any
+	// depth, or if its delivery_container_id is not such a hangar. Only a sell with immediate_or_cancel or fill_or_kill may have none.
+	Location      uint64 `protobuf:"varint,2,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarketRule) Reset() {
+	*x = MarketRule{}
+	mi := &file_meridian_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarketRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarketRule) ProtoMessage() {}
+
+func (x *MarketRule) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarketRule.ProtoReflect.Descriptor instead.
+func (*MarketRule) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarketRule) GetMarket() uint32 {
+	if x != nil {
+		return x.Market
+	}
+	return 0
+}
+
+func (x *MarketRule) GetLocation() uint64 {
+	if x != nil {
+		return x.Location
+	}
+	return 0
+}
+
 // ItemTypeRule defines the item types from type to last_type inclusive.
 type ItemTypeRule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -119,7 +187,7 @@ type ItemTypeRule struct {
 
 func (x *ItemTypeRule) Reset() {
 	*x = ItemTypeRule{}
-	mi := &file_meridian_v1_catalog_proto_msgTypes[1]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +199,7 @@ func (x *ItemTypeRule) String() string {
 func (*ItemTypeRule) ProtoMessage() {}
 
 func (x *ItemTypeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_catalog_proto_msgTypes[1]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +212,7 @@ func (x *ItemTypeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemTypeRule.ProtoReflect.Descriptor instead.
 func (*ItemTypeRule) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ItemTypeRule) GetType() uint32 {
@@ -195,7 +263,7 @@ type CurrencyRule struct {
 
 func (x *CurrencyRule) Reset() {
 	*x = CurrencyRule{}
-	mi := &file_meridian_v1_catalog_proto_msgTypes[2]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +275,7 @@ func (x *CurrencyRule) String() string {
 func (*CurrencyRule) ProtoMessage() {}
 
 func (x *CurrencyRule) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_catalog_proto_msgTypes[2]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +288,7 @@ func (x *CurrencyRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyRule.ProtoReflect.Descriptor instead.
 func (*CurrencyRule) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CurrencyRule) GetCurrency() uint32 {
@@ -253,7 +321,7 @@ type PublishCatalog struct {
 
 func (x *PublishCatalog) Reset() {
 	*x = PublishCatalog{}
-	mi := &file_meridian_v1_catalog_proto_msgTypes[3]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +333,7 @@ func (x *PublishCatalog) String() string {
 func (*PublishCatalog) ProtoMessage() {}
 
 func (x *PublishCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_catalog_proto_msgTypes[3]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +346,7 @@ func (x *PublishCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishCatalog.ProtoReflect.Descriptor instead.
 func (*PublishCatalog) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PublishCatalog) GetCatalog() *Catalog {
@@ -304,7 +372,7 @@ type GetCatalog struct {
 
 func (x *GetCatalog) Reset() {
 	*x = GetCatalog{}
-	mi := &file_meridian_v1_catalog_proto_msgTypes[4]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +384,7 @@ func (x *GetCatalog) String() string {
 func (*GetCatalog) ProtoMessage() {}
 
 func (x *GetCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_catalog_proto_msgTypes[4]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +397,7 @@ func (x *GetCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalog.ProtoReflect.Descriptor instead.
 func (*GetCatalog) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 type CatalogStatus struct {
@@ -344,7 +412,7 @@ type CatalogStatus struct {
 
 func (x *CatalogStatus) Reset() {
 	*x = CatalogStatus{}
-	mi := &file_meridian_v1_catalog_proto_msgTypes[5]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +424,7 @@ func (x *CatalogStatus) String() string {
 func (*CatalogStatus) ProtoMessage() {}
 
 func (x *CatalogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_catalog_proto_msgTypes[5]
+	mi := &file_meridian_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +437,7 @@ func (x *CatalogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogStatus.ProtoReflect.Descriptor instead.
 func (*CatalogStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogStatus) GetCatalog() *Catalog {
@@ -390,7 +458,7 @@ var File_meridian_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/catalog.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\xd7\x01\n" +
+	"\x19meridian/v1/catalog.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\x8a\x02\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\n" +
@@ -398,7 +466,12 @@ const file_meridian_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"currencies\x18\x03 \x03(\v2\x19.meridian.v1.CurrencyRuleR\n" +
 	"currencies\x12=\n" +
-	"\x0fescrow_accounts\x18\x04 \x03(\v2\x14.meridian.v1.IdRangeR\x0eescrowAccounts\"\xb4\x01\n" +
+	"\x0fescrow_accounts\x18\x04 \x03(\v2\x14.meridian.v1.IdRangeR\x0eescrowAccounts\x121\n" +
+	"\amarkets\x18\x05 \x03(\v2\x17.meridian.v1.MarketRuleR\amarkets\"@\n" +
+	"\n" +
+	"MarketRule\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\rR\x06market\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\x04R\blocation\"\xb4\x01\n" +
 	"\fItemTypeRule\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x1b\n" +
 	"\tlast_type\x18\x02 \x01(\rR\blastType\x12'\n" +
@@ -431,27 +504,29 @@ func file_meridian_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_catalog_proto_rawDescData
 }
 
-var file_meridian_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_meridian_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_meridian_v1_catalog_proto_goTypes = []any{
 	(*Catalog)(nil),        // 0: meridian.v1.Catalog
-	(*ItemTypeRule)(nil),   // 1: meridian.v1.ItemTypeRule
-	(*CurrencyRule)(nil),   // 2: meridian.v1.CurrencyRule
-	(*PublishCatalog)(nil), // 3: meridian.v1.PublishCatalog
-	(*GetCatalog)(nil),     // 4: meridian.v1.GetCatalog
-	(*CatalogStatus)(nil),  // 5: meridian.v1.CatalogStatus
-	(*IdRange)(nil),        // 6: meridian.v1.IdRange
+	(*MarketRule)(nil),     // 1: meridian.v1.MarketRule
+	(*ItemTypeRule)(nil),   // 2: meridian.v1.ItemTypeRule
+	(*CurrencyRule)(nil),   // 3: meridian.v1.CurrencyRule
+	(*PublishCatalog)(nil), // 4: meridian.v1.PublishCatalog
+	(*GetCatalog)(nil),     // 5: meridian.v1.GetCatalog
+	(*CatalogStatus)(nil),  // 6: meridian.v1.CatalogStatus
+	(*IdRange)(nil),        // 7: meridian.v1.IdRange
 }
 var file_meridian_v1_catalog_proto_depIdxs = []int32{
-	1, // 0: meridian.v1.Catalog.item_types:type_name -> meridian.v1.ItemTypeRule
-	2, // 1: meridian.v1.Catalog.currencies:type_name -> meridian.v1.CurrencyRule
-	6, // 2: meridian.v1.Catalog.escrow_accounts:type_name -> meridian.v1.IdRange
-	0, // 3: meridian.v1.PublishCatalog.catalog:type_name -> meridian.v1.Catalog
-	0, // 4: meridian.v1.CatalogStatus.catalog:type_name -> meridian.v1.Catalog
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: meridian.v1.Catalog.item_types:type_name -> meridian.v1.ItemTypeRule
+	3, // 1: meridian.v1.Catalog.currencies:type_name -> meridian.v1.CurrencyRule
+	7, // 2: meridian.v1.Catalog.escrow_accounts:type_name -> meridian.v1.IdRange
+	1, // 3: meridian.v1.Catalog.markets:type_name -> meridian.v1.MarketRule
+	0, // 4: meridian.v1.PublishCatalog.catalog:type_name -> meridian.v1.Catalog
+	0, // 5: meridian.v1.CatalogStatus.catalog:type_name -> meridian.v1.Catalog
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_catalog_proto_init() }
@@ -460,15 +535,15 @@ func file_meridian_v1_catalog_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{}
 	file_meridian_v1_catalog_proto_msgTypes[2].OneofWrappers = []any{}
+	file_meridian_v1_catalog_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_catalog_proto_rawDesc), len(file_meridian_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,10 +72,10 @@ const (
 	Code_CODE_DRAW_NOT_ALLOWED Code = 416
 	// A fill_or_kill order cannot fill its whole quantity at once.
 	Code_CODE_ORDER_NOT_FILLED Code = 420
-	// The market has a location, and the order's stack or delivery container is not there.
+	// The catalog gives the market a location, and the order's stack or delivery container is not there.
 	Code_CODE_WRONG_LOCATION Code = 421
 	// The rules of the Catalog. Error.item_type or Error.currency names the subject.
-	// A mint or an import names an item type or a currency that is not defined.
+	// A mint or an import names an item type or a currency that is not defined, or an order such a market.
 	Code_CODE_UNDEFINED_TYPE       Code = 430
 	Code_CODE_NOT_TRANSFERABLE     Code = 431
 	Code_CODE_STACK_LIMIT_EXCEEDED Code = 432

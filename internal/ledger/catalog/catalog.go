@@ -1,4 +1,4 @@
-// Package catalog looks up the game's rules for item types and currencies. Package command validates a catalog, package
+// Package catalog looks up the game's rules for item types, currencies and markets. Package command validates a catalog, package
 // economy applies it, and package shard distributes it.
 package catalog
 
@@ -64,6 +64,7 @@ type Rules struct {
 	encoded               []byte
 	itemTypes, currencies ruleTable
 	escrowAccounts        []*meridianv1.IdRange
+	marketLocations       map[uint32]uint64
 }
 
 // Decode returns the rules of an encoded meridianv1.Catalog that a command.Compiler has validated and sorted. It copies encoded.
@@ -80,6 +81,10 @@ func Decode(encoded []byte) (*Rules, error) {
 	}
 	for _, rule := range catalog.Currencies {
 		rules.currencies.addRange(rule.Currency, rule.Currency, Rule{IsDefined: true, IsTransferable: rule.Transferable == nil || *rule.Transferable})
+	}
+	rules.marketLocations = make(map[uint32]uint64, len(catalog.Markets))
+	for _, rule := range catalog.Markets {
+		rules.marketLocations[rule.Market] = rule.Location
 	}
 	rules.itemTypes.finish()
 	rules.currencies.finish()
@@ -107,6 +112,15 @@ func (r *Rules) FindItemRule(itemType uint32) Rule { return r.itemTypes.findRule
 
 // FindCurrencyRule returns the rule of currency, of which IsDefined and IsTransferable apply.
 func (r *Rules) FindCurrencyRule(currency uint32) Rule { return r.currencies.findRule(currency) }
+
+// FindMarketLocation returns the location of market, or 0 if it has none, and whether orders may use it.
+func (r *Rules) FindMarketLocation(market uint32) (location uint64, isDefined bool) {
+	if market == 0 || len(r.marketLocations) == 0 {
+		return 0, true
+	}
+	location, isDefined = r.marketLocations[market]
+	return location, isDefined
+}
 
 // IsEscrowAccount reports whether the catalog lists account in escrow_accounts.
 func (r *Rules) IsEscrowAccount(account uint64) bool {

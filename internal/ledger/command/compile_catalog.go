@@ -34,6 +34,7 @@ func (c *Compiler) compilePublishCatalog(publication *meridianv1.PublishCatalog)
 	c.sortItemTypeRules(catalog.ItemTypes)
 	c.sortCurrencyRules(catalog.Currencies)
 	c.sortEscrowAccounts(catalog.EscrowAccounts)
+	c.sortMarketRules(catalog.Markets)
 	if c.failure == nil {
 		c.payload = codec.AppendProto(c.payload[:0], catalog)
 		c.command.Number, c.command.Payload = catalog.Version, c.payload
@@ -74,6 +75,22 @@ func (c *Compiler) sortCurrencyRules(rules []*meridianv1.CurrencyRule) {
 			c.rejectArgument("currencies", "defines currency %d twice", rules[index].GetCurrency())
 		}
 	}
+}
+
+// sortMarketRules validates rules and sorts them by market.
+func (c *Compiler) sortMarketRules(rules []*meridianv1.MarketRule) {
+	markets := make([]uint64, len(rules))
+	for index, rule := range rules {
+		c.enterElement(catalogPath+".markets", index)
+		c.requireID("market", uint64(rule.GetMarket()))
+		c.requireMarket("market", rule.GetMarket())
+		markets[index] = uint64(rule.GetMarket())
+	}
+	c.enterMessage(catalogPath)
+	if market, found := findDuplicate(markets); found {
+		c.rejectArgument("markets", "defines market %d twice", market)
+	}
+	slices.SortFunc(rules, func(left, right *meridianv1.MarketRule) int { return cmp.Compare(left.GetMarket(), right.GetMarket()) })
 }
 
 // sortEscrowAccounts validates ranges and sorts them.

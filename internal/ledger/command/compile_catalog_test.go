@@ -30,6 +30,9 @@ func TestInvalidCatalogIsRefusedWithItsCause(t *testing.T) {
 		`version: 1 item_types {type: 1} item_types {type: 2 max_stack: -1}`: "item_types[1].max_stack is -1",
 		`version: 1 item_types {type: 3 last_type: 2}`:                       "item_types[0].last_type is 2",
 		`version: 1 item_types {type: 5} item_types {type: 3 last_type: 5}`:  "defines type 5 twice",
+		`version: 1 markets {location: 2}`:                                   "markets[0].market is 0",
+		`version: 1 markets {market: 2000000001}`:                            "markets[0].market is 2000000001",
+		`version: 1 markets {market: 2} markets {market: 2 location: 3}`:     "defines market 2 twice",
 		`version: 1 currencies {currency: 2} currencies {currency: 2}`:       "defines currency 2 twice",
 	} {
 		if _, failure := compileCatalog(t, ReservedAccount, text); !strings.Contains(failure.GetMessage(), expected) {

@@ -62,6 +62,7 @@ var storedFingerprints = []struct {
 	{0x12c6a839003639df, `set_book_fees {market: 7 commodity: 2}`},
 	{0xdc7f10740dd308da, `publish_catalog {note: "n" catalog {version: 2 item_types {type: 3 last_type: 4 transferable: false max_stack: 5 container: true}
 		currencies {currency: 6 transferable: false} escrow_accounts {first: 7 last: 8}}}`},
+	{0x8da9b1e936d312c2, `publish_catalog {catalog {version: 2 markets {market: 3 location: 4}}}`},
 }
 
 func TestFingerprintsEqualThoseOfEarlierReleases(t *testing.T) {

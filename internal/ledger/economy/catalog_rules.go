@@ -23,7 +23,10 @@ func (v *evaluator) checkCatalog() *meridianv1.Error {
 	case c.Type == command.TypeTransaction:
 		return v.checkStepRules()
 	case c.MayMatch() && v.economy.isLocal(c.Actor):
-		return v.checkOrderRules()
+		if err := v.checkOrderRules(); err != nil || c.Order.Market == 0 {
+			return err
+		}
+		return v.checkMarketRule()
 	case c.Type == command.TypeImport:
 		if err := v.checkImportRules(); err != nil {
 			return err

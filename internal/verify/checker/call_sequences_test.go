@@ -3,6 +3,7 @@ package checker_test
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,7 +19,38 @@ import (
 // callers, so any step may fail. They expect no result: the checker judges each.
 var callSequences = []func(*randomCaller, context.Context){
 	(*randomCaller).tradeWithFrozenAccount, (*randomCaller).tradeWithExpiredOrder, (*randomCaller).requireChangedContents,
-	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure, (*randomCaller).shareRequestID,
+	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure, (*randomCaller).shareRequestID, (*randomCaller).tradeAtStation,
+}
+
+// tradeAtStation sells from a new hangar, and buys into it, while its location may change. The catalog decides whether that matters.
+func (c *randomCaller) tradeAtStation(ctx context.Context) {
+	const market = 7
+	c.world.mutex.Lock()
+	isSupported := c.world.isSupported("meridian.v1.MarketRule.market")
+	c.world.mutex.Unlock()
+	if !isSupported {
+		return
+	}
+	drawLocation := func() uint64 { return drawElement(c, []uint64{70, 70, 70, 700, 0}, 0) }
+	if c.isDrawn(30) {
+		rules := []*meridianv1.MarketRule{{Market: market, Location: drawLocation()}, {Market: 2_000_000_000}}
+		c.sendCall(ctx, c.operator, client.NewPublishCatalog(&meridianv1.Catalog{Version: uint64(time.Now().UnixMicro()), Markets: rules}, "test"))
+	}
+	trader := client.Party{Account: c.drawAccount()}
+	equipment := client.NewLoot(trader, client.NewHangar(3, drawLocation(), nil))
+	equipment.MintItem(client.Stack{Type: 1, Quantity: 9}, client.Destination{Account: trader.Account, ContainerID: equipment.ReferToCreatedItem()})
+	ids := c.sendCall(ctx, c.service, equipment.MintMoney(trader.Account, 1, 500).Request()).GetAction().GetCreatedItemIds()
+	if len(ids) == 0 {
+		return
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	relocation := client.NewTransaction(trader, "test").SetAttributes(trader.Account, ids[0], client.NewHangar(3, drawLocation(), nil).Attributes)
+	group.Go(func() { c.sendCall(ctx, c.service, relocation.Request()) })
+	for side, itemID := range map[meridianv1.Side]uint64{meridianv1.Side_SIDE_SELL: ids[1], meridianv1.Side_SIDE_BUY: 0} {
+		order := &meridianv1.PlaceOrder{Market: market, Commodity: 1, Side: side, Price: 46 + c.drawQuantity(), Quantity: 3, ItemId: itemID, DeliveryContainerId: ids[0]}
+		c.sendCall(ctx, c.service, client.NewPlaceOrder(trader, order))
+	}
 }
 
 // drawUncontestedBid returns a bid in a book that only these sequences use, so that it is likely to rest.

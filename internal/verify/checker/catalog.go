@@ -195,7 +195,7 @@ func (e *execution) checkOrderRules(action *meridianv1.Action) {
 	e.checkRule(meridianv1.Code_CODE_NOT_TRANSFERABLE, commodity, func(c catalogVersion) bool {
 		return c.isBoundItem(commodity) || c.isBoundCurrency(marketCurrency)
 	})
-	if place.GetSide() == sideBuy {
+	if e.checkMarketRules(action); place.GetSide() == sideBuy {
 		e.checkStackLimit(commodity, place.Quantity)
 	}
 	if container := e.account.getItems().find(place.GetDeliveryContainerId()); container != nil {

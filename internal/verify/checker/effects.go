@@ -182,7 +182,7 @@ func hashAttributes(attributes []byte) uint64 {
 	if len(attributes) == 0 {
 		return 0
 	}
-	return xxh3.Hash(attributes)
+	return markLocation(xxh3.Hash(attributes), attributes)
 }
 
 func hashItemIDs(itemIDs []uint64) (sum uint64) {

@@ -265,6 +265,36 @@
   file: internal/ledger/economy/market.go
   original: " || isClosed {"
   mutated: " || isClosed && false {"
+- name: settlement-omits-market
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/market.go
+  original: "added.Market, added.Commodity = settle.BookID().Split()"
+  mutated: "added.Commodity = settle.Asset"
+- name: regional-delivery-skips-checked-out-hangar
+  expected_violation: "no stack fits the delivery"
+  target: ledger
+  file: internal/ledger/economy/market.go
+  original: " && settle.BookID().Market() == 0"
+  mutated: ""
+- name: sale-ignores-location
+  expected_violation: "expected CODE_WRONG_LOCATION"
+  target: ledger
+  file: internal/ledger/economy/market_rules.go
+  original: "if hangar.ParseLocation(v.plan.items[outermost].Attributes) != location {"
+  mutated: "if location == 0 {"
+- name: evicted-book-has-stale-prices
+  expected_violation: "the best prices of market"
+  target: ledger
+  file: internal/ledger/market/best_prices.go
+  original: "regionalBook{b.id, b, prices}"
+  mutated: "regionalBook{id: b.id, book: b}"
+- name: freeze-skips-regional-orders
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/freeze.go
+  original: "|| orderID == 0 ||"
+  mutated: "|| orderID == 0 || book.Market() != 0 ||"
 - name: freeze-succeeds-unconfirmed
   expected_violation: "after its freeze succeeded"
   target: ledger

@@ -43,5 +43,6 @@ func (c *Clients) drawCatalog(version uint64) *meridianv1.Catalog {
 	if escrow := c.drawAccount().id; c.drawChance(0.5) {
 		catalog.EscrowAccounts = []*meridianv1.IdRange{{First: escrow, Last: escrow + 1}}
 	}
+	catalog.Markets = c.drawMarketRules()
 	return catalog
 }

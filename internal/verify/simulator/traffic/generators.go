@@ -73,6 +73,9 @@ func (c *Clients) placeOrder(a *account) {
 	if c.drawChance(0.3) {
 		order.Metadata = []byte{byte(c.random.IntN(256))}
 	}
+	if market != 0 && c.drawChance(0.8) {
+		c.useHangar(a, order)
+	}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
