@@ -68,3 +68,18 @@ The order of [outage-backlog.md](outage-backlog.md), measured again in the simul
 | A turn of deferred requests lasts for all that wait | 10.3 | 14.1 |
 
 All four are kept. The reserved tokens of 8eb307d are not needed, because the SDK now knows which slots are failing. Its rule for saturated shards, by the age of the request ID, was not ported: real runs never confirmed it.
+
+## A share for the backlog
+
+After a node's first minute, the backlog got only the spare capacity. Served by age, its longest wait is then the outage times the offered rate over that spare capacity, which has no bound near full load.
+Deferred requests now start under the ordinary limit whenever they have had less than three eighths of the started cost. Simulated, after 5.6 s without a quorum; each cell has the longest wait, and the p99 of the new calls that needed one attempt, in s:
+
+| Load | Spare capacity only | **Three eighths** | Always the ordinary limit, as in the first minute |
+|---|---|---|---|
+| 60% | 9.4; 0.08 | 9.7; 0.09 | 7.5; 1.3 |
+| 70% | 13.6; 0.09 | 12.6; 1.3 | 8.8; 2.1 |
+| 80% | 22.7; 0.09 | 15.0; 2.5 | 10.3; 2.6 |
+| 90%, where the backlog outlasts the 22 s of the run | 26.5; 0.09 | 18.3; 2.6 | 13.9; 2.8 |
+
+The waiting is only moved: above about 62% of the capacity, new calls now wait up to 2.5 s so that old ones do not reach their timeouts. A share of one half would bind at half load, where the spare capacity is enough
+and new calls should stay fast. It was not run.

@@ -54,7 +54,7 @@ func NewController(options Options) *Controller {
 	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
 	c := &Controller{options: options}
 	c.limiter.initialize(options.ProcessorCount, options.GetTime())
-	c.queue.lanesByID, c.queue.recoveryEndTime = map[laneID]*lane{}, options.GetTime()+options.RecoveryTime
+	c.queue.lanesByID, c.queue.deferredShare.recoveryEndTime = map[laneID]*lane{}, options.GetTime()+options.RecoveryTime
 	return c
 }
 

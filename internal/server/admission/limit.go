@@ -46,6 +46,8 @@ type limiter struct {
 	limitBytes [priorityCount]atomic.Int64
 	// windowEndTime is a time of Options.GetTime.
 	windowEndTime, baseLatency atomic.Int64
+	// totalStartedBytes is the cost that started in all earlier windows.
+	totalStartedBytes atomic.Int64
 	// isBinding is set once the limit has determined the load of a priority in this window.
 	isBinding     [priorityCount]atomic.Bool
 	minLimitBytes [priorityCount]int64
@@ -126,7 +128,9 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	if now < time.Duration(l.windowEndTime.Load()) {
 		return
 	}
-	bytesPerSecond := float64(l.startedBytes.Swap(0)) / (now - l.windowStartTime).Seconds()
+	startedBytes := l.startedBytes.Swap(0)
+	l.totalStartedBytes.Add(startedBytes)
+	bytesPerSecond := float64(startedBytes) / (now - l.windowStartTime).Seconds()
 	sampleCount := l.sampleCount.Swap(0)
 	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
 	if sampleCount > 0 {

@@ -105,9 +105,7 @@ type queue struct {
 	lanesByID map[laneID]*lane
 	// scannedCredentials holds those with waitStats.isInScan.
 	scannedCredentials []*credential
-	// isRecovering is true if the latest TakeDueRequests was before recoveryEndTime.
-	recoveryEndTime time.Duration
-	isRecovering    bool
+	deferredShare      deferredShare
 }
 
 // findLane returns the lane of connection with laneNumber, or nil.
@@ -238,7 +236,7 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 	c.UpdateLimit(now)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isRecovering = now < q.recoveryEndTime
+	q.deferredShare.updateDeficit(&c.limiter, now, c.usage[PoolDeferred].Load() > 0)
 	// A lane that has had a turn moves to the end, where this loop meets it again.
 	keptCount, index := 0, 0
 	for ; index < len(q.lanes) && len(due) < maxCount; index++ {
@@ -283,7 +281,7 @@ func (c *Controller) isBlocked(waiting *lane) bool {
 }
 
 func (c *Controller) isDeferredLimitReached(owner *credential, slackBytes int64) bool {
-	if !c.queue.isRecovering {
+	if !c.queue.deferredShare.usesOrdinaryLimit {
 		return c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred)
 	}
 	isReached := c.computeHeadroom(owner)+(reserveDivisor+scopeCount)*slackBytes <= 0
@@ -361,6 +359,7 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 		obstacle = deferredLane
 	default:
 		c.limiter.markBinding(priorityDeferred)
+		c.queue.deferredShare.recordStart(request.Ticket.costBytes)
 	}
 	if obstacle == noLane {
 		connection.chargeTicket(&request.Ticket)

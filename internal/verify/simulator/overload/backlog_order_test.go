@@ -31,6 +31,16 @@ func TestOldestCallsDoNotWaitForTheWholeBacklog(t *testing.T) {
 	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, players), 2*outageDuration)
 }
 
+// This is TestOldestCallsDoNotWaitForTheWholeBacklog with gateways whose admission.Options.RecoveryTime has ended.
+func TestBacklogGetsItsShareNearFullLoad(t *testing.T) {
+	t.Parallel()
+	const capacity, rate, outageDuration = saturatedRate, saturatedRate * 4 / 5, 5600 * time.Millisecond
+	s := NewSimulation(9, capacity, machineLatency)
+	players := addPlayers(s, rate)
+	players.Timeout = time.Minute
+	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, players), outageDuration+10*time.Second)
+}
+
 func TestLargeClientsServeTheirBacklogByAge(t *testing.T) {
 	t.Parallel()
 	const outageDuration = 10 * time.Second

@@ -296,9 +296,14 @@
   mutated: "return"
 - name: recovery-time
   test: TestOldestCallsDoNotWaitForTheWholeBacklog
-  file: internal/server/admission/queue.go
-  original: "q.isRecovering = now < q.recoveryEndTime"
-  mutated: "q.isRecovering = false"
+  file: internal/server/admission/deferred_share.go
+  original: "now < s.recoveryEndTime || "
+  mutated: ""
+- name: deferred-share
+  test: TestBacklogGetsItsShareNearFullLoad
+  file: internal/server/admission/deferred_share.go
+  original: " || s.deficitBytes > graceBytes"
+  mutated: ""
 - name: backlog-by-age
   test: TestLargeClientsServeTheirBacklogByAge
   file: internal/base/retry/backlog.go
