@@ -29,8 +29,8 @@ import (
 )
 
 var (
-	agedSteps        = flag.String("aged-steps", "5,25,75,200", "the millions of actions at each measurement; the last default has a year's segments of a shard at 5,000 actions/s")
-	agedSegmentSize  = flag.String("aged-segment-size", "32KiB", "the nodes' --history-segment-size")
+	agedSteps        = flag.String("aged-steps", "5,25,100,200", "the millions of actions at each measurement; the last default has a year's segments of a shard at 5,000 actions/s")
+	agedSegmentSize  = flag.String("aged-segment-size", "34KiB", "the nodes' --history-segment-size")
 	agedLocalSize    = flag.String("aged-local-size", "16MiB", "the nodes' --archive-local-size")
 	agedRate         = flag.Float64("aged-rate", 5_000, "actions per second of the workload; the default is the share of one of 12 shards")
 	agedStepDuration = flag.Duration("aged-duration", 20*time.Second, "the duration of the workload at each step")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/dovetailforge/meridian/client"
 )
@@ -15,15 +16,27 @@ const (
 	agingClientCount  = 2
 	agingAccountCount = 8000
 	// firstAgingAccount is above the accounts of the workload.
-	firstAgingAccount = 1 << 40
+	firstAgingAccount = 1 << 34
 	// Each client has agingBatchCount batches in flight.
 	agingBatchLength, agingBatchCount = 500, 4
-	agingKind                         = "aging"
+	agingKind                         = "loot"
+	// After each agingRoundLength actions, the load waits until the archiver has at most maxBacklogBytes left.
+	agingRoundLength = 2_000_000
+	maxBacklogBytes  = 256 << 20
 )
 
 // ageHistory commits about actionCount mints of money as fast as the cluster can, a tenth of them with random request IDs. They
 // leave the rows as large as they were, so whatever grows with them grows with the history's age.
 func (f *agedFixture) ageHistory(b *testing.B, actionCount int) {
+	for ; actionCount > 0; actionCount -= agingRoundLength {
+		for f.measureHistoryFiles().sizeBytes > maxBacklogBytes && b.Context().Err() == nil {
+			time.Sleep(time.Second)
+		}
+		f.commitMints(b, min(actionCount, agingRoundLength))
+	}
+}
+
+func (f *agedFixture) commitMints(b *testing.B, actionCount int) {
 	var clients sync.WaitGroup
 	batchCount := actionCount / agingClientCount / agingBatchLength
 	for range agingClientCount {
