@@ -773,6 +773,41 @@
   file: internal/storage/history/index_drop.go
   original: "verification.nodeCount); err != nil {"
   mutated: "verification.nodeCount); false {"
+- name: drop-segment-without-read-back
+  test: TestOnlyVerifiedFilesOfARedundantArchiveAreDeleted
+  file: internal/storage/history/upload.go
+  original: "err = l.archive.verifyObject(name, size, digest, throttle)"
+  mutated: ""
+- name: merged-log-takes-an-earlier-proposal
+  test: TestMergedLogIgnoresTheProposalsAndLookupsOfItsPredecessors
+  file: internal/storage/history/archive_manifest.go
+  original: "l.findLog(proposal.target)"
+  mutated: "l"
+- name: merged-log-takes-an-earlier-lookup
+  test: TestMergedLogIgnoresTheProposalsAndLookupsOfItsPredecessors
+  file: internal/storage/history/request_lookup.go
+  original: "if uint16(end>>lookupAddressBits) != uint16(l.ancestry.id.generation) {"
+  mutated: "if false {"
+- name: screen-ignores-predecessors
+  test: TestQueriesMatchReferenceAcrossSplitsAndMerges
+  file: internal/storage/history/request_lookup.go
+  original: "if l.mayPredecessorsHaveRequest(command.AccountSlot(actor), key) {"
+  mutated: "if false {"
+- name: record-from-before-a-merge-covers-the-shard
+  test: TestQueriesAgreeWithFeedAfterMerges
+  file: internal/cluster/query/merged_records.go
+  original: "reply.slots = s.History.NarrowSlots(reply.slots, record)"
+  mutated: ""
+- name: audit-ignores-a-merge
+  test: TestAuditAndExportCoverAMergedShardOnce
+  file: internal/cluster/query/fan_out.go
+  original: "if nextSlot != command.SlotCount {"
+  mutated: "if false {"
+- name: archive-into-a-mount-point
+  test: TestOnlyANewArchiveStartsInADirectoryWithoutAMarker
+  file: internal/storage/archive/mounted_directory.go
+  original: "(m.isKnown.Load() || m.hasArchivedSegments())"
+  mutated: "false"
 - name: drop-index-before-its-checkpoint
   test: TestIndexIsDeletedOnlyOnceAConfirmedStateAllowsIt
   file: internal/storage/history/index_drop.go
