@@ -122,6 +122,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Market escrow and settlement](market-escrow.md)
 - [Orders that must not fill: expiry and freeze](expiry-and-freeze.md)
 - [Fees per book, fill-or-kill and delivery containers](market-fees-and-delivery.md)
+- [Regional markets](regional-markets.md)
 - [The contents of traded and checked-out containers](container-contents.md)
 - [Operations that compose](composed-operations.md)
 - [Shared accounts and contracts](shared-accounts.md)
