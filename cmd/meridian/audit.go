@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -27,11 +28,7 @@ func newAuditCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with the totals of every item type and reason")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var report *meridianv1.AuditReport
-		err := connection.callGRPC(command.Context(), func(channel *grpc.ClientConn) (err error) {
-			report, err = meridianv1.NewAuditorClient(channel).Audit(command.Context(), &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-			return err
-		})
+		report, err := runAudit(command.Context(), connection)
 		switch {
 		case err != nil:
 		case asJSON:
@@ -45,6 +42,14 @@ func newAuditCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func runAudit(ctx context.Context, connection *connectionFlags) (report *meridianv1.AuditReport, err error) {
+	err = connection.callGRPC(ctx, func(channel *grpc.ClientConn) (err error) {
+		report, err = meridianv1.NewAuditorClient(channel).Audit(ctx, &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+		return err
+	})
+	return report, err
 }
 
 func printAuditReport(output io.Writer, report *meridianv1.AuditReport) error {

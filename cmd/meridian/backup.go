@@ -24,16 +24,17 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy one consistent cut of the running cluster to a new directory, or back it up continuously",
 		Long: "Copy the rows and the history of all shards, at one consistent cut, to the new directory LOCATION while the cluster\n" +
 			"runs. This machine must reach every node. Cross-shard transactions pause for one round trip from here, at most 200 ms.\n\n" +
-			"With --follow, also store the new log entries every second, until interrupted. LOCATION is then a directory or an\n" +
-			"S3 URL https://HOST/BUCKET[/PREFIX], and the command continues the backup that it finds there.",
+			"With --follow, also store the new log entries every second, and a base with the changed files every --base-interval,\n" +
+			"until interrupted. LOCATION is then a directory or an S3 URL https://HOST/BUCKET[/PREFIX], and the command\n" +
+			"continues the backup that it finds there.",
 		Example: "  meridian backup /backups/2027-01-07\n  meridian backup --follow --retain 168h https://s3.example.com/ledger/backup",
 		Args:    cobra.ExactArgs(1),
 	}
 	connection, flags := addConnectionFlags(command), command.Flags()
-	flags.Var(sizeFlag{&options.BytesPerSecond, 0, 1 << 60}, "rate-limit", "most bytes of a full copy to transfer each second, or 0 for no limit")
+	flags.Var(sizeFlag{&options.BytesPerSecond, 0, 1 << 60}, "rate-limit", "most bytes of a backup or a base to transfer each second, or 0 for no limit")
 	flags.BoolVar(&asJSON, "json", false, "print the backup's manifest")
 	flags.BoolVar(&isContinuous, "follow", false, "keep a continuous backup, which can be restored to any time")
-	flags.DurationVar(&follow.BaseInterval, "base-interval", backup.DefaultBaseInterval, "with --follow: time between two full copies, which bounds the log that a restore replays")
+	flags.DurationVar(&follow.BaseInterval, "base-interval", backup.DefaultBaseInterval, "with --follow: time between two bases, which bounds the log that a restore replays")
 	flags.DurationVar(&follow.Retention, "retain", 0, "with --follow: delete what only a restore to before this long ago needs (default keep all)")
 	flags.Var(sizeFlag{&follow.ScrubBytesPerSecond, 1 << 20, 1 << 60}, "scrub-rate", "with --follow: most bytes of the stored objects to read again each second, to find damage")
 	command.MarkFlagsMutuallyExclusive("follow", "json")
@@ -52,6 +53,9 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		if isContinuous {
+			if !flags.Changed("base-interval") {
+				follow.BaseInterval = 0
+			}
 			follow.Location, follow.BaseBytesPerSecond = arguments[0], options.BytesPerSecond
 			if follow.Logger, err = startLogger(command, "info", "text"); err != nil {
 				return err
@@ -78,45 +82,6 @@ func newBackupCommand() *cobra.Command {
 	return command
 }
 
-func newBackupVerifyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "verify LOCATION",
-		Short: "Read a whole backup and check it against its checksums",
-		Long: "Read every file of the backup, or every object of the continuous backup, at LOCATION. This needs no cluster, writes\n" +
-			"nothing, and may run beside `meridian backup --follow`. It does not replay the increments.",
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if backup.IsContinuous(arguments[0]) {
-				return verifyContinuousBackup(command, arguments[0])
-			}
-			source, err := backup.Open(arguments[0])
-			if err == nil {
-				err = source.Verify(command.Context())
-			}
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", describeBackup(source.Manifest))
-			printCut(command, source.Manifest)
-			return nil
-		},
-	}
-}
-
-func verifyContinuousBackup(command *cobra.Command, location string) error {
-	var damages []error
-	verifiedBytes, restorableTime, err := backup.VerifyLocation(command.Context(), location, func(damage error) { damages = append(damages, damage) })
-	if err != nil {
-		return errors.Join(append(damages, err)...)
-	}
-	fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", humanize.IBytes(uint64(verifiedBytes)))
-	if restorableTime == 0 {
-		return errors.Join(append(damages, errors.New("no intact base and increments lead to the last increment"))...)
-	}
-	fmt.Fprintf(command.OutOrStdout(), "The backup has every action acknowledged before %s.\n", backup.FormatTime(restorableTime))
-	return errors.Join(damages...)
-}
-
 // recordBackup tells the cluster that a backup has every action up to completeTime, on this machine's clock.
 func recordBackup(ctx context.Context, connection *connectionFlags, completeTime time.Time) error {
 	return connection.callGRPC(ctx, func(node *grpc.ClientConn) error {
@@ -126,13 +91,7 @@ func recordBackup(ctx context.Context, connection *connectionFlags, completeTime
 }
 
 func describeBackup(manifest *meridianv1.BackupManifest) string {
-	var sizeBytes int64
-	for _, shard := range manifest.Shards {
-		for _, file := range shard.Files {
-			sizeBytes += file.SizeBytes
-		}
-	}
-	return fmt.Sprintf("%d shards (%s) of cluster %s", len(manifest.Shards), humanize.IBytes(uint64(sizeBytes)), manifest.ClusterId)
+	return fmt.Sprintf("%d shards (%s) of cluster %s", len(manifest.Shards), humanize.IBytes(uint64(backup.SumBackupBytes(manifest))), manifest.ClusterId)
 }
 
 func printCut(command *cobra.Command, manifest *meridianv1.BackupManifest) {

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/dovetailforge/meridian/client"
@@ -27,8 +30,8 @@ type restoreFlags struct {
 	oldCredentialsPath string
 	isOldClusterDead   bool
 	// The remaining fields apply only to a continuous backup.
-	untilTime                        int64
-	outputDirectory, archiveLocation string
+	replay          replayFlags
+	outputDirectory string
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -70,6 +73,7 @@ func newRestoreCommand() *cobra.Command {
 			if nodeFlags != "" {
 				fmt.Fprintln(command.OutOrStdout(), "ARCHIVE is the old nodes' --archive. It holds history that the backup does not.")
 			}
+			printDeferredHistory(command, source)
 			directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
 			if files, _ := os.ReadDir(directory); len(files) > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Give the holders of the old cluster's %d other credentials their new files from %s.\n", len(files), directory)
@@ -81,9 +85,8 @@ func newRestoreCommand() *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&flags.oldCredentialsPath, "old-credentials", "", "operator credentials of the old cluster, to check that it is sealed")
 	set.BoolVar(&flags.isOldClusterDead, "old-cluster-dead", false, "confirm that no node of the old cluster will ever run again")
-	set.Var(timeFlag{&flags.untilTime}, "until", "restore a continuous backup to this time instead of the latest, "+timeFlagUsage)
+	flags.replay.addFlags(command)
 	set.StringVar(&flags.outputDirectory, "output", "", "new directory into which a continuous backup is replayed (default backup in the cluster directory)")
-	set.StringVar(&flags.archiveLocation, "archive", "", "the nodes' --archive, if a continuous backup is of nodes with --archive-redundant")
 	command.MarkFlagsMutuallyExclusive("old-credentials", "old-cluster-dead")
 	return command
 }
@@ -94,8 +97,8 @@ func (f *restoreFlags) openBackup(command *cobra.Command, directory string) (*ba
 	if err != nil {
 		return nil, err
 	}
-	if command.Flags().Changed("until") || f.outputDirectory != "" || f.archiveLocation != "" {
-		return nil, fmt.Errorf("%s has a single cut: --until, --output and --archive need a backup of `meridian backup --follow`", directory)
+	if slices.ContainsFunc([]string{"until", "download-history"}, command.Flags().Changed) || f.outputDirectory != "" || f.replay.download.ArchiveLocation != "" {
+		return nil, fmt.Errorf("%s has a single cut: --until, --output, --download-history and --archive need a backup of `meridian backup --follow`", directory)
 	}
 	if err := f.preventFork(command.Context(), backup.GetIdentity(source.Manifest), source.IsSealed()); err != nil {
 		return nil, err
@@ -105,48 +108,93 @@ func (f *restoreFlags) openBackup(command *cobra.Command, directory string) (*ba
 
 // replayBackup returns the backup that it makes from the continuous one at location.
 func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*backup.Backup, error) {
-	ctx, untilTime := command.Context(), int64(backup.LatestTime)
-	if command.Flags().Changed("until") {
-		untilTime = f.untilTime
-	}
-	point, err := backup.FindRestorePoint(ctx, location, untilTime)
+	ctx := command.Context()
+	point, err := f.replay.findPoint(command, location)
 	if err == nil {
 		err = f.preventFork(ctx, point.ClusterIdentity, point.IsSealed)
 	}
 	if err != nil {
 		return nil, err
 	}
+	// The replay may take long, so a directory that cannot be used is reported before it.
+	f.init.DataDirectory = cmp.Or(f.init.DataDirectory, getDefaultDataDirectory(f.init.ClusterDirectory))
+	if err := f.replay.openArchive(ctx); err != nil {
+		return nil, err
+	}
+	if err := node.PrepareInitDirectories(f.init); err != nil {
+		return nil, err
+	}
+	source, err := f.replay.replayPoint(command, point, cmp.Or(f.outputDirectory, filepath.Join(f.init.ClusterDirectory, "backup")))
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Replayed the backup into %s, which every initial node needs at that path.\n", source.Directory)
+	}
+	return source, err
+}
+
+// replayFlags holds the flags that `meridian restore` and `meridian backup verify` share.
+type replayFlags struct {
+	untilTime int64
+	download  backup.DownloadOptions
+}
+
+func (f *replayFlags) addFlags(command *cobra.Command) {
+	set := command.Flags()
+	f.download.HistoryBytes = backup.DefaultDownloadedHistoryBytes
+	set.Var(timeFlag{&f.untilTime}, "until", "restore a continuous backup to this time instead of the latest, "+timeFlagUsage)
+	set.StringVar(&f.download.ArchiveLocation, "archive", "", "the nodes' --archive, if the backup is of nodes with --archive-redundant")
+	set.Var(sizeFlag{&f.download.HistoryBytes, 0, 1 << 60}, "download-history",
+		"how much of each shard's newest history to download from a continuous backup, or 0 for all; the nodes fetch the rest while they serve")
+}
+
+func (f *replayFlags) findPoint(command *cobra.Command, location string) (*backup.RestorePoint, error) {
+	if !command.Flags().Changed("until") {
+		f.untilTime = backup.LatestTime
+	}
+	return backup.FindRestorePoint(command.Context(), location, f.untilTime)
+}
+
+func (f *replayFlags) openArchive(ctx context.Context) (err error) {
+	if f.download.ArchiveLocation == "" {
+		return nil
+	}
+	if f.download.Archive, err = backup.OpenRestoreStore(ctx, f.download.ArchiveLocation); err == nil {
+		f.download.ArchiveLocation, err = backup.ResolveLocation(f.download.ArchiveLocation)
+	}
+	if err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	return nil
+}
+
+// replayPoint writes the backup at point to directory. It follows openArchive.
+func (f *replayFlags) replayPoint(command *cobra.Command, point *backup.RestorePoint, directory string) (*backup.Backup, error) {
 	reportTime := time.Now()
-	options := backup.ReplayOptions{
-		Directory: cmp.Or(f.outputDirectory, filepath.Join(f.init.ClusterDirectory, "backup")), ResidentBytes: int64(node.FindDefaultMemoryLimit() / 2),
+	source, err := point.Replay(command.Context(), backup.ReplayOptions{
+		Directory: directory, ResidentBytes: int64(node.FindDefaultMemoryLimit() / 2), DownloadOptions: f.download,
 		OnProgress: func(reachedTime int64) {
 			if time.Since(reportTime) >= replayProgressInterval {
 				fmt.Fprintf(command.ErrOrStderr(), "Replaying %s.\n", backup.FormatTime(reachedTime))
 				reportTime = time.Now()
 			}
 		},
-	}
-	if f.archiveLocation != "" {
-		if options.Archive, err = backup.OpenRestoreStore(ctx, f.archiveLocation); err != nil {
-			return nil, fmt.Errorf("--archive: %w", err)
-		}
-	}
-	// The replay may take long, so a directory that cannot be used is reported before it.
-	f.init.DataDirectory = cmp.Or(f.init.DataDirectory, getDefaultDataDirectory(f.init.ClusterDirectory))
-	if err := node.PrepareInitDirectories(f.init); err != nil {
-		return nil, err
-	}
-	source, err := point.Replay(ctx, options)
+	})
 	for _, warning := range point.Warnings {
 		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
 	}
-	if errors.Is(err, history.ErrArchiveUnavailable) && options.Archive == nil {
+	if errors.Is(err, history.ErrArchiveUnavailable) && f.download.Archive == nil {
 		return nil, fmt.Errorf("the replay needs archived history: give the nodes' --archive: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("replay the backup: %w", err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Replayed the backup into %s, which every initial node needs at that path.\n", source.Directory)
 	return source, nil
+}
+
+func printDeferredHistory(command *cobra.Command, source *backup.Backup) {
+	bytesByLocation := source.SumDeferredBytes()
+	for _, location := range slices.Sorted(maps.Keys(bytesByLocation)) {
+		fmt.Fprintf(command.OutOrStdout(), "Every initial node must be able to read %s, from which they fetch %s of old history while they serve.\n"+
+			"Keep it until `meridian status` no longer says so.\n", location, humanize.IBytes(uint64(bytesByLocation[location])))
+	}
 }
 
 // preventFork returns an error unless the old cluster commits no more actions.

@@ -84,7 +84,7 @@ func runSandbox(ctx context.Context, options node.SandboxOptions, output io.Writ
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.RunSandbox(groupContext, options) })
 	group.Go(func() error {
-		if err := waitForSandbox(groupContext, options.Directory); err != nil || groupContext.Err() != nil {
+		if err := waitForSandbox(groupContext, options.Directory, sandboxStartTimeout); err != nil || groupContext.Err() != nil {
 			return err
 		}
 		return json.NewEncoder(output).Encode(sandboxInfo{Address: options.ClientAddress, ClusterDirectory: options.Directory})
@@ -93,12 +93,12 @@ func runSandbox(ctx context.Context, options node.SandboxOptions, output io.Writ
 }
 
 // waitForSandbox returns nil once all shards have a leader, or ctx has ended.
-func waitForSandbox(ctx context.Context, directory string) (err error) {
-	for deadline := time.Now().Add(sandboxStartTimeout); ctx.Err() == nil; time.Sleep(sandboxPollInterval) {
+func waitForSandbox(ctx context.Context, directory string, timeout time.Duration) (err error) {
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil; time.Sleep(sandboxPollInterval) {
 		if err = checkSandbox(ctx, directory); err == nil {
 			break
 		} else if time.Now().After(deadline) {
-			return fmt.Errorf("the sandbox is not ready after %v: %w", sandboxStartTimeout, err)
+			return fmt.Errorf("the sandbox is not ready after %v: %w", timeout, err)
 		}
 	}
 	return nil

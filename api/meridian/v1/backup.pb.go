@@ -1258,12 +1258,14 @@ type BackupFile struct {
 	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // The remaining fields are set from format version 4 on.
 	// In a base, identifies the content of an immutable file without a read of it.
 	Fingerprint []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The objects whose concatenation is the file: in a base, those of its own location, and otherwise those of deferred_location.
+	// In a base, the objects of its location whose concatenation is the file.
 	Parts []*BackupPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	// In a base, the object of the cluster's redundant archive that is the file, which then has no parts.
 	ArchiveObject string `protobuf:"bytes,6,opt,name=archive_object,json=archiveObject,proto3" json:"archive_object,omitempty"`
-	// In a replayed backup, the directory or URL from which the restored nodes fetch the file, which the backup does not hold.
+	// In a replayed backup, the directory or URL from which the restored nodes fetch the file, and the file's size. The backup has
+	// only a placeholder, which size_bytes and sha256 describe.
 	DeferredLocation string `protobuf:"bytes,7,opt,name=deferred_location,json=deferredLocation,proto3" json:"deferred_location,omitempty"`
+	DeferredBytes    int64  `protobuf:"varint,8,opt,name=deferred_bytes,json=deferredBytes,proto3" json:"deferred_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1345,6 +1347,13 @@ func (x *BackupFile) GetDeferredLocation() string {
 		return x.DeferredLocation
 	}
 	return ""
+}
+
+func (x *BackupFile) GetDeferredBytes() int64 {
+	if x != nil {
+		return x.DeferredBytes
+	}
+	return 0
 }
 
 type BackupPart struct {
@@ -1505,7 +1514,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x0eparent_base_id\x18\v \x01(\tR\fparentBaseId\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
-	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xfc\x01\n" +
+	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xa3\x02\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
@@ -1515,7 +1524,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12-\n" +
 	"\x05parts\x18\x05 \x03(\v2\x17.meridian.v1.BackupPartR\x05parts\x12%\n" +
 	"\x0earchive_object\x18\x06 \x01(\tR\rarchiveObject\x12+\n" +
-	"\x11deferred_location\x18\a \x01(\tR\x10deferredLocation\"?\n" +
+	"\x11deferred_location\x18\a \x01(\tR\x10deferredLocation\x12%\n" +
+	"\x0edeferred_bytes\x18\b \x01(\x03R\rdeferredBytes\"?\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

@@ -436,6 +436,7 @@ func (m *BackupFile) CloneVT() *BackupFile {
 	r.Sha256 = m.Sha256
 	r.ArchiveObject = m.ArchiveObject
 	r.DeferredLocation = m.DeferredLocation
+	r.DeferredBytes = m.DeferredBytes
 	if rhs := m.Fingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1121,6 +1122,9 @@ func (this *BackupFile) EqualVT(that *BackupFile) bool {
 		return false
 	}
 	if this.DeferredLocation != that.DeferredLocation {
+		return false
+	}
+	if this.DeferredBytes != that.DeferredBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2245,6 +2249,11 @@ func (m *BackupFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.DeferredLocation) > 0 {
 		i -= len(m.DeferredLocation)
 		copy(dAtA[i:], m.DeferredLocation)
@@ -2801,6 +2810,9 @@ func (m *BackupFile) SizeVT() (n int) {
 	l = len(m.DeferredLocation)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeferredBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5755,6 +5767,25 @@ func (m *BackupFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeferredLocation = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredBytes", wireType)
+			}
+			m.DeferredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

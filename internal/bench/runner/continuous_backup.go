@@ -42,7 +42,7 @@ func (r *run) startContinuousBackup(ctx context.Context) error {
 	r.continuousBackup = continuous
 	go func() {
 		err := backup.Follow(followContext, r.target.operator, backup.FollowOptions{
-			Location: r.directories.continuousBackup, BaseBytesPerSecond: backup.DefaultBytesPerSecond, BaseInterval: backup.DefaultBaseInterval,
+			Location: r.directories.continuousBackup, BaseBytesPerSecond: backup.DefaultBytesPerSecond,
 			Logger: slog.New(slog.NewTextHandler(r.Log, &slog.HandlerOptions{Level: slog.LevelWarn})), OnIncrement: continuous.observeIncrement,
 		})
 		if err != nil {

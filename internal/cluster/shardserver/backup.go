@@ -3,6 +3,7 @@ package shardserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
 const (
@@ -55,8 +58,13 @@ type Backup struct {
 // ExportedFiles lists the files of a Backup. If the replica is removed, they are truncated and deleted.
 type ExportedFiles struct {
 	Directory string
-	// Files has paths relative to Directory, and no digests. The last segment of the history may grow.
-	Files []*meridianv1.BackupFile
+	Files     []ExportedFile
+}
+
+// ExportedFile is a file of the history or the rows, whose Name is relative to ExportedFiles.Directory.
+type ExportedFile struct {
+	history.ExportedFile
+	SizeBytes int64
 }
 
 // IsRowFile reports whether path, as in ExportedFiles, is a file of the rows, of which every shard has some.
@@ -109,12 +117,13 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 		done(s.describeCut(), nil)
 		s.postAfter(maxPreparedTime, b.writeRows)
 		b.unwritten = s.cutCheckpoint(s.checkpoints.durable.host, func(error) {
-			b.historyState = s.checkpoints.durable.historyState
+			historyState := s.checkpoints.durable.historyState
+			b.historyState = historyState
 			s.exportCheckpoint(s.getBackupDirectory(), s.history.ExportForCopying, func(_ replica.Checkpoint, err error) {
 				var files ExportedFiles
 				if err == nil {
 					// The replica cannot be closed, and so not deleted, during this background task.
-					files, err = s.listExportedFiles(s.getBackupDirectory())
+					files, err = s.listExportedFiles(s.getBackupDirectory(), historyState)
 				}
 				s.post(func() {
 					b.files, b.exportError = files, err
@@ -158,10 +167,10 @@ func (b *Backup) Export(done func(ExportedFiles, error)) {
 	})
 }
 
-// Verify reads all exported files, and returns platform.ErrCorrupt for a wrong checksum. The replica then passes its
+// Verify reads the exported files whose Name isSkipped does not accept, and returns platform.ErrCorrupt for a wrong checksum. The replica then passes its
 // leadership on and is rebuilt. It blocks, and does not delay the replica's checkpoints or its removal.
-func (b *Backup) Verify() error {
-	err := b.server.verifyExport(b.files.Directory, b.historyState)
+func (b *Backup) Verify(isSkipped func(name string) bool) error {
+	err := b.server.verifyExportExcept(b.files.Directory, b.historyState, isSkipped)
 	b.server.post(func() {
 		// Close deletes the files.
 		if !b.isClosed {
@@ -179,27 +188,41 @@ func (b *Backup) reportDamage(err error) {
 
 // verifyExport verifies the checksums of the files that exportCheckpoint has put in directory. It blocks.
 func (s *Server) verifyExport(directory string, historyState []byte) error {
-	if err := s.store.VerifyExport(s.options.FS.PathJoin(directory, storeDirectoryName)); err != nil {
-		return err
-	}
-	return s.history.VerifyExport(historyState, s.options.FS.PathJoin(directory, historyDirectoryName))
+	return s.verifyExportExcept(directory, historyState, func(string) bool { return false })
 }
 
-func (s *Server) listExportedFiles(directory string) (ExportedFiles, error) {
+func (s *Server) verifyExportExcept(directory string, historyState []byte, isSkipped func(name string) bool) error {
+	fs := s.options.FS
+	if err := s.store.VerifyExportExcept(fs.PathJoin(directory, storeDirectoryName), func(name string) bool { return isSkipped(storeDirectoryName + "/" + name) }); err != nil {
+		return err
+	}
+	historyDirectory := fs.PathJoin(directory, historyDirectoryName)
+	if err := history.VerifyFilesExcept(fs, historyState, historyDirectory, func(name string) bool { return isSkipped(historyDirectoryName + "/" + name) }); err != nil {
+		return fmt.Errorf("verify export %s: %w", historyDirectory, err)
+	}
+	return nil
+}
+
+func (s *Server) listExportedFiles(directory string, historyState []byte) (ExportedFiles, error) {
 	exported, fs := ExportedFiles{Directory: directory}, s.options.FS
-	for _, subdirectory := range []string{historyDirectoryName, storeDirectoryName} {
-		names, err := fs.List(fs.PathJoin(directory, subdirectory))
+	files, err := s.history.DescribeExport(historyState, fs.PathJoin(directory, historyDirectoryName))
+	for index := range files {
+		files[index].Name = historyDirectoryName + "/" + files[index].Name
+	}
+	names, storeError := fs.List(fs.PathJoin(directory, storeDirectoryName))
+	if err = errors.Join(err, storeError); err != nil {
+		return exported, err
+	}
+	for _, name := range names {
+		files = append(files, history.ExportedFile{Name: storeDirectoryName + "/" + name, IsImmutable: store.IsTable(name)})
+	}
+	slices.SortFunc(files, func(left, right history.ExportedFile) int { return strings.Compare(left.Name, right.Name) })
+	for _, file := range files {
+		info, err := fs.Stat(fs.PathJoin(directory, file.Name))
 		if err != nil {
 			return exported, err
 		}
-		slices.Sort(names)
-		for _, name := range names {
-			info, err := fs.Stat(fs.PathJoin(directory, subdirectory, name))
-			if err != nil {
-				return exported, err
-			}
-			exported.Files = append(exported.Files, &meridianv1.BackupFile{Path: subdirectory + "/" + name, SizeBytes: info.Size()})
-		}
+		exported.Files = append(exported.Files, ExportedFile{file, info.Size()})
 	}
 	return exported, nil
 }

@@ -51,7 +51,8 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 }
 
 // Export fills the new directory with the files that a Backup would have at the last entry. No entry may follow.
-func (r *Replayer) Export(directory string, done func(*meridianv1.ShardCut, error)) {
+// It verifies those whose ExportedFile.Name isSkipped does not accept.
+func (r *Replayer) Export(directory string, isSkipped func(name string) bool, done func(*meridianv1.ShardCut, error)) {
 	s := r.server
 	s.post(func() {
 		s.pollUntil(s.isCheckpointIdle, func() {
@@ -63,7 +64,7 @@ func (r *Replayer) Export(directory string, done func(*meridianv1.ShardCut, erro
 				historyState := s.checkpoints.durable.historyState
 				s.exportCheckpoint(directory, s.history.Export, func(_ replica.Checkpoint, err error) {
 					if err == nil {
-						err = s.verifyExport(directory, historyState)
+						err = s.verifyExportExcept(directory, historyState, isSkipped)
 					}
 					done(cut, err)
 				})

@@ -27,7 +27,7 @@ func TestReplayerExportsNoDrainingSplit(t *testing.T) {
 	if replayer.server.shard.ApplySplit(split.Append(nil)); !replayer.server.shard.HasSplit() {
 		t.Fatal("the split did not start")
 	}
-	replayer.Export("exported", func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err) })
+	replayer.Export("exported", func(string) bool { return false }, func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err) })
 	c.environment.RunFor(time.Second)
 	exported, err := OpenReplayer(options, 1, "exported")
 	if requireNoError(t, err); exported.server.shard.HasSplit() {

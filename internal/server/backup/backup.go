@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -50,7 +51,9 @@ type Options struct {
 type transfer struct {
 	bytesPerSecond int64
 	isOutputSlow   func() bool
-	newWriter      func(shard uint32) shardWriter
+	// listsFiles asks the nodes for their files before the transfer. newWriter must then return a *partWriter.
+	listsFiles bool
+	newWriter  func(shard uint32) shardWriter
 	// deleteOutput deletes what the writers have stored for shards.
 	deleteOutput func(shards []*meridianv1.ShardBackup) error
 }
@@ -62,8 +65,11 @@ type attempt struct {
 	// sendMutexes has one element for each stream, which the steps and the keepalives share.
 	sendMutexes []sync.Mutex
 	manifest    *meridianv1.BackupManifest
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
+	listsFiles  bool
+	// exports has the replies to BACKUP_STEP_RESUME.
+	exports []*meridianv1.BackupReply
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
 }
 
 // BackUp writes a backup of the cluster and returns its manifest.
@@ -73,7 +79,7 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 		return nil, err
 	}
 	files := pacing.NewWritebackFS()
-	manifest, err := c.copyShards(ctx, transfer{options.BytesPerSecond, files.IsDiskSlow, func(shard uint32) shardWriter {
+	manifest, err := c.copyShards(ctx, transfer{options.BytesPerSecond, files.IsDiskSlow, false, func(shard uint32) shardWriter {
 		return &fileSetWriter{output: files, directory: getShardDirectory(options.Directory, shard)}
 	}, func(shards []*meridianv1.ShardBackup) (err error) {
 		for _, shard := range shards {
@@ -116,7 +122,7 @@ func (c *Cluster) copyLeaders(ctx context.Context, output transfer) (*meridianv1
 	var current *attempt
 	err := retryAttempt(ctx, func() error {
 		attemptContext, cancel := context.WithCancelCause(ctx)
-		current = &attempt{ctx: attemptContext, cancel: cancel}
+		current = &attempt{ctx: attemptContext, cancel: cancel, listsFiles: output.listsFiles}
 		err := current.cutShards(c)
 		if err != nil {
 			cancel(err)
@@ -144,7 +150,7 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 }
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
-	a.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion}
+	a.manifest = new(meridianv1.BackupManifest)
 	view, err := cluster.findLeaders(a.ctx)
 	if err != nil {
 		return err
@@ -158,7 +164,7 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))
 	a.sendMutexes = make([]sync.Mutex, len(a.leaders))
 	for index, found := range a.leaders {
-		if a.streams[index], err = found.client.BackUpShard(a.ctx); err != nil {
+		if a.streams[index], err = found.client.BackUpShard(a.ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)); err != nil {
 			return fmt.Errorf("shard %d: %w", found.shard, err)
 		}
 		go a.sendKeepalives(index)
@@ -167,14 +173,19 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 		return err
 	}
 	a.manifest.CompleteTime = time.Now().UnixNano()
-	cuts, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_CUT)
+	replies, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_CUT)
 	if err != nil {
 		return err
 	}
 	a.manifest.EndTime = time.Now().UnixNano()
-	if _, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_RESUME); err != nil {
+	if a.exports, err = a.runStep(meridianv1.BackupStep_BACKUP_STEP_RESUME); err != nil {
 		return err
 	}
+	var cuts []*meridianv1.ShardCut
+	for _, reply := range replies {
+		cuts = append(cuts, reply.Cut)
+	}
+	a.manifest.FormatVersion = selectFormatVersion(cuts)
 	if err := errors.Join(verifyNodeVersions(cuts), verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
 		return err
 	}
@@ -190,28 +201,28 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	return nil
 }
 
-// runStep has all shards take step at once, and returns the cuts in their replies.
-func (a *attempt) runStep(step meridianv1.BackupStep) ([]*meridianv1.ShardCut, error) {
-	cuts := make([]*meridianv1.ShardCut, len(a.streams))
-	return cuts, a.runOnShards(len(a.streams), func(index int) error {
-		a.sendStep(index, step)
-		reply, err := a.receiveReply(index)
-		cuts[index] = reply.GetCut()
+// runStep has all shards take step at once, and returns their replies.
+func (a *attempt) runStep(step meridianv1.BackupStep) ([]*meridianv1.BackupReply, error) {
+	replies := make([]*meridianv1.BackupReply, len(a.streams))
+	return replies, a.runOnShards(len(a.streams), func(index int) (err error) {
+		a.sendRequest(index, &meridianv1.BackupRequest{Step: step, ListsFiles: a.listsFiles})
+		replies[index], err = a.receiveReply(index)
 		return err
 	})
 }
 
-// sendStep leaves a failure to receiveReply, which gets its cause.
-func (a *attempt) sendStep(index int, step meridianv1.BackupStep) {
+// sendRequest sets the shard of request. It leaves a failure to receiveReply, which gets its cause.
+func (a *attempt) sendRequest(index int, request *meridianv1.BackupRequest) {
 	a.sendMutexes[index].Lock()
 	defer a.sendMutexes[index].Unlock()
-	_ = a.streams[index].Send(&meridianv1.BackupRequest{Shard: a.leaders[index].shard, Step: step})
+	request.Shard = a.leaders[index].shard
+	_ = a.streams[index].Send(request)
 }
 
 // sendKeepalives keeps a stream open until the attempt ends, also while it waits for the transfers of other shards.
 func (a *attempt) sendKeepalives(index int) {
 	for sleepFor(a.ctx, keepaliveInterval) == nil {
-		a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE)
+		a.sendRequest(index, &meridianv1.BackupRequest{Step: meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE})
 	}
 }
 
@@ -259,7 +270,11 @@ func (a *attempt) transferShard(index int, options transfer) error {
 	shard := a.manifest.Shards[index]
 	output := options.newWriter(shard.Cut.Shard)
 	defer output.abandonFile()
-	a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_TRANSFER)
+	request := &meridianv1.BackupRequest{Step: meridianv1.BackupStep_BACKUP_STEP_TRANSFER}
+	if options.listsFiles {
+		request.OmittedIndexes = output.(*partWriter).omitStoredFiles(a.exports[index].Files)
+	}
+	a.sendRequest(index, request)
 	for nextPartTime := time.Now(); ; {
 		reply, err := a.receiveReply(index)
 		if errors.Is(err, io.EOF) {

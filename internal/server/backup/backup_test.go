@@ -14,6 +14,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
@@ -250,11 +252,11 @@ func TestSealedBackupNeedsNoConfirmationAndIsVerified(t *testing.T) {
 	source := opened.GetSource()
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "shard-1", opened.Manifest.Shards[0].Files[0].Path), []byte("damaged"), 0o600))
 	assertCommandFails(t, "is damaged", "restore", directory, "--cluster-dir", t.TempDir())
-	if err := backup.RestoreReplica(source, 1, t.TempDir()); err == nil || !strings.Contains(err.Error(), "is damaged") {
+	if err := backup.RestoreReplica(vfs.Default, source, 1, t.TempDir()); err == nil || !strings.Contains(err.Error(), "is damaged") {
 		t.Fatalf("RestoreReplica of a damaged backup returned %v", err)
 	}
 	source.ManifestSha256[0] ^= 1
-	if err := backup.RestoreReplica(source, 2, t.TempDir()); err == nil || !strings.Contains(err.Error(), "another backup") {
+	if err := backup.RestoreReplica(vfs.Default, source, 2, t.TempDir()); err == nil || !strings.Contains(err.Error(), "another backup") {
 		t.Fatalf("RestoreReplica of another backup returned %v", err)
 	}
 	assertCommandFails(t, "not a complete backup", "restore", t.TempDir(), "--old-cluster-dead")

@@ -2,28 +2,17 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"path"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
-
-// basePartBytes is the size of the objects into which the concatenated files of a shard are divided.
-const basePartBytes = 16 << 20
-
-func (b base) getPartName(shard uint32, number int64) string {
-	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
-}
 
 // newBase names a base that begins after the increment at last, which must have been stored.
 func newBase(last position) *base {
@@ -34,26 +23,54 @@ func newBase(last position) *base {
 func (b base) newRecord() record {
 	created := record{BaseID: b.id, First: b.position, Last: b.position, Checksum: b.checksum, WriteTime: time.Unix(0, b.manifest.CompleteTime)}
 	created.StartTime, created.EndTime = getTimeRange(listCuts(b.manifest))
-	for _, shard := range b.manifest.Shards {
-		created.SizeBytes += sumFileBytes(shard)
+	created.ParentID, created.OldestOwner = b.manifest.ParentBaseId, b.position
+	for _, part := range b.listParts() {
+		if ownerID, _ := parsePartName(part.Name); ownerID == b.id {
+			created.SizeBytes += part.SizeBytes
+		} else if at, _ := parsePosition(part.Name); at.isBefore(created.OldestOwner) {
+			created.OldestOwner = at
+		}
 	}
 	return created
 }
 
-// writeBase stores a full backup of cluster, reads each object back, and sets the manifest and checksum of written.
-func (r repository) writeBase(ctx context.Context, cluster source, written *base, bytesPerSecond int64) (err error) {
-	written.manifest, err = cluster.copyBase(ctx, transfer{
-		bytesPerSecond: bytesPerSecond,
-		deleteOutput:   func([]*meridianv1.ShardBackup) error { return r.deleteParts(written) },
-		newWriter: func(shard uint32) shardWriter {
-			return &partWriter{ctx: ctx, repository: r, base: written, shard: shard}
-		},
-	})
-	if err != nil {
+func (b base) describeShard(shard *meridianv1.ShardBackup) string {
+	return getShardDirectory("base "+b.id, shard.Cut.Shard)
+}
+
+// baseOptions configures writeBase.
+type baseOptions struct {
+	formatVersion  uint32
+	bytesPerSecond int64
+	// parent is the zero value if there is none.
+	parent record
+	checks *partChecks
+}
+
+// writeBase stores a backup of cluster, reads each new object back, and sets the manifest and checksum of written.
+func (r repository) writeBase(ctx context.Context, cluster source, written *base, options baseOptions) (err error) {
+	// A short outage must not discard the transfer.
+	retrying := repository{newRetryingStore(ctx, r.store)}
+	output := r.newConcatenatedTransfer(ctx, written)
+	if options.formatVersion >= incrementalFormatVersion {
+		upload := &baseUpload{ctx: ctx, repository: r, checks: options.checks, written: written}
+		if output = upload.newTransfer(); options.parent.BaseID != "" {
+			if err := upload.loadParent(options.parent); err != nil {
+				return fmt.Errorf("read the previous base: %w", err)
+			}
+		}
+	}
+	output.bytesPerSecond = options.bytesPerSecond
+	if written.manifest, err = cluster.copyBase(ctx, output); err != nil {
 		return err
 	}
+	written.manifest.FormatVersion, written.manifest.ParentBaseId = options.formatVersion, written.parentID
 	// The store may have lost a part since it was read back.
-	if err := (repository{newRetryingStore(ctx, r.store)}).verifyParts(written); err != nil {
+	listing, err := retrying.listParts()
+	if err == nil {
+		err = listing.verifyBase(written)
+	}
+	if err != nil {
 		return err
 	}
 	return r.writeManifest(ctx, written)
@@ -83,18 +100,20 @@ func (r repository) createVerifiedObject(ctx context.Context, name string, conte
 	return r.verifyContent(name, content)
 }
 
-func (r repository) listParts(source *base) ([]archive.Object, error) {
-	return r.store.ListObjectsWithPrefix(path.Join(basePartDirectory, source.id) + ".")
-}
-
-func (r repository) deleteParts(source *base) error {
-	parts, err := r.listParts(source)
-	for _, part := range parts {
-		if err == nil {
-			err = r.store.DeleteObject(part.Name)
-		}
+// readRecordedBase returns errUnusable if the manifest is missing, or is not the one of expected.
+func (r repository) readRecordedBase(expected record) (*base, error) {
+	name := base{id: expected.BaseID}.getManifestName()
+	objects, err := r.store.ListObjectsWithPrefix(name)
+	if err != nil {
+		return nil, err
+	} else if len(objects) == 0 {
+		return nil, newMissingObjectError(name)
 	}
-	return err
+	found, err := r.readBase(objects[0])
+	if err == nil && expected.Checksum != nil && !bytes.Equal(found.checksum, expected.Checksum) {
+		err = unusableError{fmt.Errorf("%s is not the manifest that was written", name)}
+	}
+	return found, err
 }
 
 // verifyBasePosition returns errUnusable if the increments after the position of source begin beyond its cut. They do if
@@ -136,113 +155,36 @@ func (r repository) verifyBasePosition(source *base) error {
 	return nil
 }
 
-// verifyParts returns errUnusable unless the store lists every part of source, with its size.
-func (r repository) verifyParts(source *base) error {
-	objects, err := r.listParts(source)
-	if err != nil {
-		return err
-	}
-	objectsByName := map[string]archive.Object{}
-	for _, object := range objects {
-		objectsByName[object.Name] = object
-	}
-	for _, shard := range source.manifest.Shards {
-		for number, remainingBytes := int64(0), sumFileBytes(shard); remainingBytes > 0; number, remainingBytes = number+1, remainingBytes-basePartBytes {
-			name, expectedBytes := source.getPartName(shard.Cut.Shard, number), min(remainingBytes, basePartBytes)
-			part, isListed := objectsByName[name]
-			if !isListed {
-				return newMissingObjectError(name)
-			} else if part.SizeBytes < expectedBytes {
-				return unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, part.SizeBytes, expectedBytes)}
-			}
-		}
-	}
-	return nil
-}
-
-func sumFileBytes(shard *meridianv1.ShardBackup) (sizeBytes int64) {
-	for _, listed := range shard.Files {
+func sumFileBytes(files []*meridianv1.BackupFile) (sizeBytes int64) {
+	for _, listed := range files {
 		sizeBytes += listed.SizeBytes
 	}
 	return sizeBytes
 }
 
-// partWriter is the shardWriter of a base.
-type partWriter struct {
-	ctx        context.Context
-	repository repository
-	base       *base
-	shard      uint32
-	list       fileList
-	pending    bytes.Buffer
-	partCount  int64
-}
-
-func (w *partWriter) writePart(path string, data []byte) error {
-	w.list.addPart(path, data)
-	if w.pending.Write(data); w.pending.Len() < basePartBytes {
-		return nil
-	}
-	return w.storePart()
-}
-
-func (w *partWriter) storePart() error {
-	w.partCount++
-	return w.repository.createVerifiedObject(w.ctx, w.base.getPartName(w.shard, w.partCount-1), w.pending.Next(basePartBytes))
-}
-
-func (w *partWriter) finish() (_ []*meridianv1.BackupFile, err error) {
-	if w.pending.Len() > 0 {
-		err = w.storePart()
-	}
-	return w.list.getFiles(), err
-}
-
-func (w *partWriter) abandonFile() {}
-
-// partReader reads what a partWriter wrote.
-type partReader struct {
-	repository     repository
-	base           *base
-	shard          uint32
-	remainingBytes int64
-	partCount      int64
-	part           bytes.Reader
-}
-
-func (r *partReader) Read(buffer []byte) (int, error) {
-	if r.part.Len() == 0 && r.remainingBytes > 0 {
-		content, err := r.repository.readObject(archive.Object{Name: r.base.getPartName(r.shard, r.partCount), SizeBytes: min(r.remainingBytes, basePartBytes)})
-		if err != nil {
-			return 0, err
+// SumBackupBytes returns the size of the files that a restore of manifest gives to one replica of each shard.
+func SumBackupBytes(manifest *meridianv1.BackupManifest) (sizeBytes int64) {
+	for _, shard := range manifest.Shards {
+		for _, file := range shard.Files {
+			sizeBytes += cmp.Or(file.DeferredBytes, file.SizeBytes)
 		}
-		r.part.Reset(content)
-		r.partCount, r.remainingBytes = r.partCount+1, r.remainingBytes-int64(len(content))
 	}
-	return r.part.Read(buffer)
+	return sizeBytes
 }
 
-// readShard passes each file that source has of shard to consume, in one or more parts, and verifies it afterwards.
-func (r repository) readShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, consume func(path string, data []byte) error) error {
-	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard, remainingBytes: sumFileBytes(shard)}
-	read := func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
-		if err := ctx.Err(); err != nil {
-			return err
+// selectFiles returns the files of all shards of manifest that isSelected accepts.
+func selectFiles(manifest *meridianv1.BackupManifest, isSelected func(*meridianv1.BackupFile) bool) (files []*meridianv1.BackupFile) {
+	for _, shard := range manifest.Shards {
+		for _, file := range shard.Files {
+			if isSelected(file) {
+				files = append(files, file)
+			}
 		}
-		return readParts(io.LimitReader(input, listed.SizeBytes), consume)
 	}
-	return readVerifiedFiles(getShardDirectory("base "+source.id, shard.Cut.Shard), shard.Files, read, consume)
+	return files
 }
 
-// downloadShard writes the verified files that source has of shard to directory.
-func (r repository) downloadShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, directory string) error {
-	output := fileSetWriter{output: vfs.Default, directory: directory}
-	defer output.abandonFile()
-	if err := r.readShard(ctx, source, shard, output.writePart); err != nil {
-		return err
-	}
-	if err := output.finishFile(); err != nil {
-		return err
-	}
-	return verifyChecksums(source.manifest, directory)
+// sumArchivedBytes returns the size of the files for which a base refers to the cluster's archive.
+func sumArchivedBytes(manifest *meridianv1.BackupManifest) int64 {
+	return sumFileBytes(selectFiles(manifest, func(file *meridianv1.BackupFile) bool { return file.ArchiveObject != "" }))
 }

@@ -45,13 +45,19 @@ type record struct {
 	Last  position `json:"last"`
 	// Checksum is the digest of a base's manifest, which has that of each file, or the XOR of the checksumIncrement of a run's
 	// increments. It is nil for objects that were found in a listing, until their own digests have been verified.
-	Checksum  []byte `json:"checksum,omitempty"`
-	SizeBytes int64  `json:"size_bytes"`
+	Checksum []byte `json:"checksum,omitempty"`
+	// SizeBytes counts only the parts that a base has written.
+	SizeBytes int64 `json:"size_bytes"`
+	// ParentID is the base from which a base takes the parts that it does not write. None has an owner before OldestOwner.
+	ParentID    string   `json:"parent_id,omitempty"`
+	OldestOwner position `json:"oldest_owner,omitzero"`
+	// HasDueParts is true if the last scrub of a base has left parts to the next.
+	HasDueParts bool `json:"has_due_parts,omitempty"`
 	// StartTime and EndTime are the cluster's times of the earliest and the latest cut, or 0 if none is known.
 	StartTime int64       `json:"start_time,omitempty"`
 	EndTime   int64       `json:"end_time,omitempty"`
 	State     recordState `json:"state"`
-	// WriteTime and VerifyTime, that of the last read of all content, are of the writer's clock.
+	// WriteTime and VerifyTime, that of the last read of the content, are of the writer's clock.
 	WriteTime  time.Time `json:"write_time,omitzero"`
 	VerifyTime time.Time `json:"verify_time,omitzero"`
 }
@@ -104,6 +110,7 @@ func checksumIncrement(at position, content []byte) []byte {
 // the location may have a tail that the stored version lacks. Every object has its own digests, so a lost catalog, or
 // the absent one of an earlier release, is rebuilt from a listing.
 type catalog struct {
+	// FormatVersion is the highest of any object. It is stored before a base has it, since an earlier release would delete shared parts.
 	FormatVersion uint32 `json:"format_version"`
 	ClusterIdentity
 	// ReaderID is that of RetainLogsRequest.

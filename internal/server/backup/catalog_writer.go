@@ -49,6 +49,7 @@ type catalogWriter struct {
 	id         uint64
 	// onUnload ends the work that is based on the catalog.
 	onUnload func()
+	checks   partChecks
 
 	role    writerRole
 	catalog *catalog
@@ -75,6 +76,11 @@ func newCatalogWriter(store archive.Store, cluster ClusterIdentity, logger *slog
 func (w *catalogWriter) newReadRepository(ctx context.Context) repository {
 	store := w.repository.store
 	return repository{&readRetryingStore{Store: store, ctx: ctx, verifyStore: func() error { return archive.VerifyStore(store, catalogDirectory) }}}
+}
+
+// newVerifier is safe on any goroutine.
+func (w *catalogWriter) newVerifier(ctx context.Context) *verifier {
+	return &verifier{repository: w.newReadRepository(ctx), checks: &w.checks, clusterID: w.cluster.ClusterID, concurrency: concurrentRequestCount}
 }
 
 // load replaces the catalog. The command becomes a standby if that is of another command and mayYield is true, and otherwise a candidate.
@@ -184,7 +190,7 @@ func (w *catalogWriter) readTail(ctx context.Context) error {
 			increment, err = source.readIncrement(objects[len(objects)-1])
 		}
 		switch {
-		case errors.Is(err, errUnusable) || isColdStorageError(err):
+		case isDamage(err):
 			logDamage(w.logger, err)
 		case err != nil:
 			return err
@@ -224,6 +230,7 @@ func (w *catalogWriter) appendIncrement(increment *meridianv1.BackupIncrement) (
 		added.State, added.VerifyTime = stateVerified, added.WriteTime
 	}
 	w.catalog.addIncrement(added)
+	w.catalog.FormatVersion = max(w.catalog.FormatVersion, increment.FormatVersion)
 	w.end = getChainEnd(increment)
 	return len(content), nil
 }

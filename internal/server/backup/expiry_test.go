@@ -38,7 +38,7 @@ func runWithFourBases(t *testing.T, run func(s *simulation, parts []string, dama
 				s.requireNoError(s.runCommand(3*settleTime + 2*baseDuration).stop())
 				s.assertObjectCount(basePartDirectory, 4)
 				// No scrub ends within a test.
-				s.options.BaseInterval, s.options.Retention, s.options.ScrubBytesPerSecond = DefaultBaseInterval, time.Millisecond, 1
+				s.options.BaseInterval, s.options.Retention, s.options.ScrubBytesPerSecond = longBaseInterval, time.Millisecond, 1
 				run(s, s.listNames("base-parts/"), func(names ...string) storeFault { return damage(s, names...) })
 			})
 		})
@@ -115,7 +115,7 @@ func TestDamagedIncrementDoesNotKeepALocationFull(t *testing.T) {
 		s.requireNoError(s.runCommand(2*settleTime + 2*baseDuration).stop())
 		names := s.listNames("increments/")
 		s.editObjects(changeLastByte, names[len(names)-2])
-		s.options.BaseInterval, s.options.Retention = DefaultBaseInterval, time.Millisecond
+		s.options.BaseInterval, s.options.Retention = longBaseInterval, time.Millisecond
 		running := s.startCommand(s.limitParts(3, "base-parts/"))
 		time.Sleep(4 * retryTimeout)
 		s.stopAndRestore(running)

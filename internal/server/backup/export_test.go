@@ -235,7 +235,21 @@ func EditNewestBase(ctx context.Context, location string, editManifest func(*mer
 	if err := point.repository.store.DeleteObject(point.base.getManifestName()); err != nil {
 		return err
 	}
-	editManifest(point.base.manifest)
+	edited := *point.base
+	edited.manifest = edited.manifest.CloneVT()
+	if editManifest(edited.manifest); !edited.isIncremental() {
+		// An earlier format has other parts.
+		for index, shard := range point.base.manifest.Shards {
+			writer := point.repository.newConcatenatedTransfer(ctx, &edited).newWriter(shard.Cut.Shard)
+			if err := (&baseDownload{RestorePoint: point}).readShard(ctx, shard, writer.writePart); err != nil {
+				return err
+			}
+			if edited.manifest.Shards[index].Files, err = writer.finish(); err != nil {
+				return err
+			}
+		}
+	}
+	point.base = &edited
 	return point.repository.writeManifest(ctx, point.base)
 }
 

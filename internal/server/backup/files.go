@@ -123,18 +123,18 @@ func (w *fileSetWriter) abandonFile() {
 	}
 }
 
-// readFiles passes each file below directory to consume, in one or more parts.
-func readFiles(directory string, consume func(path string, data []byte) error) error {
+// visitFiles passes the relative path of each file below directory to visit.
+func visitFiles(directory string, visit func(path string) error) error {
 	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		return readFileParts(filepath.Join(directory, path), func(data []byte) error { return consume(path, data) })
+		return visit(path)
 	})
 }
 
-func readFileParts(path string, consume func(data []byte) error) error {
-	file, err := os.Open(path)
+func readFileParts(files vfs.FS, path string, consume func(data []byte) error) error {
+	file, err := files.Open(path)
 	if err != nil {
 		return err
 	}

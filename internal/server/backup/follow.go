@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// DefaultBaseInterval is the usual FollowOptions.BaseInterval.
-	DefaultBaseInterval = 6 * time.Hour
+	// DefaultBaseInterval is the default of FollowOptions.BaseInterval, and fullBaseInterval that for bases that are not incremental.
+	DefaultBaseInterval = 15 * time.Minute
+	fullBaseInterval    = 6 * time.Hour
 	// DefaultScrubBytesPerSecond is the usual FollowOptions.ScrubBytesPerSecond.
 	DefaultScrubBytesPerSecond = 32 << 20
 	incrementInterval          = time.Second
@@ -38,7 +39,7 @@ type FollowOptions struct {
 	BaseBytesPerSecond int64
 	// ScrubBytesPerSecond limits the repeated reads of the stored objects. 0 means DefaultScrubBytesPerSecond.
 	ScrubBytesPerSecond int64
-	// BaseInterval is the time between the starts of two bases. It bounds the entries that a restore replays.
+	// BaseInterval is the time between the starts of two bases. It bounds the entries that a restore replays. 0 means the default.
 	BaseInterval time.Duration
 	// Retention is how far back a restore must remain possible. With 0 no base or increment is deleted.
 	Retention time.Duration
@@ -79,7 +80,7 @@ func newFollower(options FollowOptions, cluster source, identity ClusterIdentity
 // Follow keeps a continuous backup of the cluster at options.Location, until ctx ends. It then stores a last increment, and
 // returns nil only if every object that restores it has been verified.
 //
-// A continuous backup is a full backup, the base, and increments with the committed log entries of all shards, which a
+// A continuous backup is a backup of one cut, the base, and increments with the committed log entries of all shards, which a
 // restore executes. Follow keeps all its state in the location's catalog.
 func Follow(ctx context.Context, credentials *client.Credentials, options FollowOptions) (err error) {
 	workContext, cancel := newWorkContext(ctx)
@@ -262,7 +263,7 @@ func (f *follower) finish(ctx context.Context, startTime time.Time) error {
 	err := retryAttempt(ctx, func() error { return f.verifyLastIncrement(ctx) })
 	// The next writer rebuilds what a failure leaves out.
 	if f.writer.repository.verifyEpoch(f.writer.catalog) == nil && f.writer.commit() == nil {
-		_ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, false)
+		_, _ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, false)
 	}
 	if err == nil {
 		f.source.recordBackup(ctx, startTime)
@@ -273,7 +274,7 @@ func (f *follower) finish(ctx context.Context, startTime time.Time) error {
 // verifyLastIncrement returns nil if the location lists every object that restores the last increment, and if each has been
 // read. It returns a permanent error if one is unusable, or if no base is complete.
 func (f *follower) verifyLastIncrement(ctx context.Context) error {
-	v := verifier{repository: f.writer.newReadRepository(ctx), clusterID: f.writer.cluster.ClusterID, concurrency: concurrentRequestCount}
+	v := f.writer.newVerifier(ctx)
 	var firstDamage error
 	for needed := f.writer.catalog.selectRestoreSet(); needed != nil; needed = f.writer.catalog.selectRestoreSet() {
 		var lastDamage error

@@ -113,7 +113,10 @@ func TestRestoreUsesTheIntactBases(t *testing.T) {
 
 	bases := old.listObjects(location, "bases")
 	getFirstPart := func(index int) string {
-		return filepath.Join(location, "base-parts", strings.TrimSuffix(filepath.Base(bases[index].Name), ".json")+".shard-1.000000")
+		// The names of a base's own parts start with its ID.
+		paths, err := filepath.Glob(filepath.Join(location, "base-parts", strings.TrimSuffix(filepath.Base(bases[index].Name), "json")+"*"))
+		requireNoError(t, err)
+		return paths[0]
 	}
 	flipBit(t, getFirstPart(1))
 	requireNoError(t, errors.Join(os.Remove(getFirstPart(2)), os.WriteFile(filepath.Join(location, "bases/Thumbs.db"), nil, 0o600)))

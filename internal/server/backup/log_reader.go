@@ -63,6 +63,8 @@ type logReader struct {
 	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
 	refreshTime time.Time
 	viewResults chan viewResult
+	// formatVersion is that of the last increment.
+	formatVersion uint32
 	// notifications counts the calls of notify in progress.
 	notifications sync.WaitGroup
 }
@@ -105,7 +107,9 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	if err := findError(failures, func(err error) bool { return isPermanent(err) || errors.Is(err, errLogReleased) }); err != nil {
 		return nil, err
 	}
-	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.view.ClusterID, Logs: logs}
+	// The position of an unavailable shard is nil, and has the lowest version.
+	r.formatVersion = max(r.formatVersion, selectFormatVersion(positions))
+	increment := &meridianv1.BackupIncrement{FormatVersion: r.formatVersion, ClusterId: r.view.ClusterID, Logs: logs}
 	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
 		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
 			return nil, outage

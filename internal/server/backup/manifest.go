@@ -29,9 +29,12 @@ import (
 const (
 	// In minFormatVersion, the nodes did not verify their files, and no increment has EntryDigest values.
 	minFormatVersion = 1
-	// From version 3 on, a continuous backup has a catalog, and an increment may have cuts and lack the credentials.
-	// It is the Formats.Backup of every supported cluster version. The next one may be written only for a cut with its version.
-	formatVersion    = 3
+	// From catalogFormatVersion on, a continuous backup has a catalog, and an increment may have cuts and lack the credentials.
+	catalogFormatVersion = 3
+	// From incrementalFormatVersion on, bases share their parts.
+	incrementalFormatVersion = 4
+	// formatVersion is the latest. selectFormatVersion returns the one to write.
+	formatVersion    = incrementalFormatVersion
 	manifestFileName = "manifest.json"
 )
 
@@ -93,7 +96,16 @@ func verifyFormatVersion(version uint32) error {
 	return nil
 }
 
-// verifyNodeVersions returns a permanent error if one of cuts is from a node whose release lacks the guarantees of formatVersion.
+// selectFormatVersion returns the latest format that every release which may run the shards of cuts can read.
+func selectFormatVersion(cuts []*meridianv1.ShardCut) uint32 {
+	version := clusterversion.Latest
+	for _, cut := range cuts {
+		version = min(version, clusterversion.Version(cut.GetClusterVersion()))
+	}
+	return max(version, clusterversion.FirstRolling).Formats().Backup
+}
+
+// verifyNodeVersions returns a permanent error if one of cuts is from a node whose release lacks the guarantees of catalogFormatVersion.
 func verifyNodeVersions(cuts []*meridianv1.ShardCut) error {
 	for _, cut := range cuts {
 		if clusterversion.Version(cut.ClusterVersion) < clusterversion.FirstRolling {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -44,6 +45,8 @@ type step struct {
 	records []record
 	// obsoleteNames are the records to remove if all of records are intact.
 	obsoleteNames []string
+	// firstReadPositions is that of verifier.
+	firstReadPositions map[string]position
 }
 
 // planInput is all that planStep uses beside the catalog.
@@ -90,6 +93,7 @@ func planStep(c *catalog, input planInput) (_ step, isDue bool) {
 			}
 		case stepExpire:
 			next.records, next.obsoleteNames = planExpiry(c, input)
+			next.firstReadPositions = planRetainedReads(c, next.records, next.obsoleteNames)
 		default:
 			next.records = planScrub(c, input.now, kind == stepScrubLatest)
 		}
@@ -102,9 +106,49 @@ func planStep(c *catalog, input planInput) (_ step, isDue bool) {
 
 // isBaseDue reports whether the newest base has failed, is too old, or does not lead to the last increment.
 func isBaseDue(c *catalog, input planInput) bool {
-	needed := c.findRestoreSet(record.isUsable)
+	needed, defaultInterval := c.findRestoreSet(record.isUsable), DefaultBaseInterval
+	if c.FormatVersion < incrementalFormatVersion {
+		defaultInterval = fullBaseInterval
+	}
 	// Bases at one position are not in the order of their times.
-	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= input.baseInterval
+	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= cmp.Or(input.baseInterval, defaultInterval)
+}
+
+// selectParent returns the newest base whose manifest has been seen, or the zero value. An unusable one still has intact parts.
+func selectParent(c *catalog) (parent record) {
+	for _, candidate := range c.Bases {
+		if !candidate.isUnfinished() && (parent.First != candidate.First || !candidate.WriteTime.Before(parent.WriteTime)) {
+			parent = candidate
+		}
+	}
+	return parent
+}
+
+// planRetainedReads returns, for each base of kept, a position from which on the parts of all owners are read before obsoleteNames
+// are removed. Both arguments are results of planExpiry.
+//
+// The oldest kept base must be intact wherever it differs from a removed one. If those are its ancestors, they all have its parts
+// from before them, so a damage there leaves nothing that their removal could lose. The newest base is read where it is new.
+func planRetainedReads(c *catalog, kept []record, obsoleteNames []string) map[string]position {
+	positions, isObsolete := map[string]position{}, map[string]bool{}
+	for _, name := range obsoleteNames {
+		isObsolete[name] = true
+	}
+	for index, retained := range kept {
+		if retained.BaseID == "" {
+			continue
+		}
+		oldest := retained
+		for index > 0 && isObsolete[oldest.ParentID] {
+			delete(isObsolete, oldest.ParentID)
+			oldest = *c.findRecord(oldest.ParentID)
+		}
+		if index > 0 && slices.ContainsFunc(c.Bases, func(other record) bool { return isObsolete[other.BaseID] && !other.isLost() }) {
+			oldest = record{}
+		}
+		positions[retained.BaseID] = oldest.First
+	}
+	return positions
 }
 
 // planExpiry returns the records that must be read and intact for obsoleteNames to be removed, or nil if nothing is obsolete.
@@ -169,6 +213,11 @@ func findLastIndex(records []record, isMatch func(record) bool) int {
 	return index
 }
 
+// getScrubTime returns when the read that follows one at readTime is due.
+func getScrubTime(writeTime, readTime time.Time) time.Time {
+	return readTime.Add(min(max(readTime.Sub(writeTime), minScrubInterval), maxScrubInterval))
+}
+
 // planScrub returns the record whose next read is most overdue, or nil. It considers those that the latest restore
 // needs if isLatest is true, and otherwise the others. An unusable record is read too, since the store may have been repaired.
 func planScrub(c *catalog, now time.Time, isLatest bool) (selected []record) {
@@ -179,7 +228,10 @@ func planScrub(c *catalog, now time.Time, isLatest bool) (selected []record) {
 	earliestTime := now
 	for _, records := range [][]record{c.Bases, c.Runs} {
 		for _, candidate := range records {
-			dueTime := candidate.VerifyTime.Add(min(max(candidate.VerifyTime.Sub(candidate.WriteTime), minScrubInterval), maxScrubInterval))
+			dueTime := getScrubTime(candidate.WriteTime, candidate.VerifyTime)
+			if candidate.HasDueParts {
+				dueTime = candidate.VerifyTime
+			}
 			if candidate.VerifyTime.After(now) {
 				// The clock of an earlier writer was ahead.
 				dueTime = time.Time{}

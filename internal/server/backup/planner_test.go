@@ -78,7 +78,7 @@ func TestRetentionChecksTheBasesThatItKeeps(t *testing.T) {
 		s.requireNoError(s.runCommand(3*settleTime + 2*baseDuration).stop())
 		parts := s.listNames("base-parts/")
 		s.editObjects(deleteContent, parts[2])
-		s.options.BaseInterval, s.options.Retention = DefaultBaseInterval, time.Millisecond
+		s.options.BaseInterval, s.options.Retention = longBaseInterval, time.Millisecond
 		s.stopAndRestore(s.runCommand(settleTime))
 		if actual, expected := s.listNames("base-parts/"), []string{parts[1], parts[3]}; !slices.Equal(actual, expected) {
 			s.Fatalf("the parts are %v, expected %v", actual, expected)
@@ -166,10 +166,10 @@ func TestDamagedBaseIsDeletedIfNoFurtherOneFits(t *testing.T) {
 		s.requireNoError(s.runCommand(settleTime + 2*baseDuration).stop())
 		damagedName := s.getLastName(basePartDirectory)
 		s.editObjects(changeLastByte, damagedName)
-		s.options.BaseInterval = DefaultBaseInterval
+		s.options.BaseInterval = longBaseInterval
 		running := s.startCommand(s.limitParts(2, "base-parts/"))
 		time.Sleep(4 * retryTimeout)
-		if point := s.stopAndRestore(running); point.base.getPartName(1, 0) <= damagedName {
+		if point := s.stopAndRestore(running); point.base.listParts()[0].Name <= damagedName {
 			s.Fatalf("the restore uses base %s, expected one after %s", point.base.id, damagedName)
 		}
 	})

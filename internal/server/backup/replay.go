@@ -13,12 +13,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/deferred"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
@@ -32,8 +32,7 @@ type ReplayOptions struct {
 	Directory string
 	// ResidentBytes is the memory for the accounts and books of all shards.
 	ResidentBytes int64
-	// Archive is the store of the nodes' history archive, or nil. An entry needs it if it repeats a request whose result is only there.
-	Archive history.ObjectStore
+	DownloadOptions
 	// OnProgress, if set, receives the time that the replay has reached, in Unix nanoseconds.
 	OnProgress func(reachedTime int64)
 	// maxPendingBytes, if not 0, replaces defaultMaxPendingBytes.
@@ -47,7 +46,7 @@ type replay struct {
 	options   shardserver.Options
 	shards    map[uint32]*replayedShard
 	// archiveStore is ReplayOptions.Archive.
-	archiveStore history.ObjectStore
+	archiveStore archive.Store
 	// pending holds each shard's entries that were read and not applied. A shard is here before its parent has split.
 	pending map[uint32][]*meridianv1.ShardLog
 	// end is the cuts of the last increment, or nil.
@@ -79,11 +78,12 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	defer cancel(nil)
 	system := platform.NewSystem(cancel)
 	r := newReplay(ctx, system, options, int64(len(p.base.manifest.Shards)))
+	r.options.FS = p.newDeferredFS(ctx, options.DownloadOptions)
 	r.deferred = deferredLogs{point: p, maxPendingBytes: cmp.Or(options.maxPendingBytes, defaultMaxPendingBytes), nextIndexes: map[uint32]int{}}
 	var manifest *meridianv1.BackupManifest
-	if err = p.downloadBase(ctx, r.directory); err == nil {
+	if err = p.downloadBase(ctx, r.directory, options.DownloadOptions); err == nil {
 		manifest = p.base.manifest.CloneVT()
-		manifest.FormatVersion, err = formatVersion, r.replayPoint(p, manifest, options.OnProgress)
+		manifest.FormatVersion, manifest.ParentBaseId, err = formatVersion, "", r.replayPoint(p, manifest, options.OnProgress)
 	}
 	if err == nil {
 		r.applyRevocations(manifest.Credentials)
@@ -113,32 +113,12 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	return replayed, err
 }
 
-// downloadBase fills directory with the shards of the point's base, or of an earlier one if that is damaged.
-func (p *RestorePoint) downloadBase(ctx context.Context, directory string) error {
-	for {
-		shards := p.base.manifest.Shards
-		err := runOnAll(ctx, len(shards), concurrentLogCount, func(ctx context.Context, index int) error {
-			return p.repository.downloadShard(ctx, p.base, shards[index], getShardDirectory(directory, shards[index].Cut.Shard))
-		})
-		if !errors.Is(err, errUnusable) {
-			return err
-		}
-		wasSealed := p.IsSealed
-		p.skipBase(p.base, err)
-		if planError := cmp.Or(p.selectPlan(), os.RemoveAll(directory)); planError != nil {
-			return planError
-		} else if wasSealed && !p.IsSealed {
-			return err
-		}
-	}
-}
-
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
 	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
 	r.archiveStore = options.Archive
 	r.options = shardserver.Options{
-		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
+		Runtime: system, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
 		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
 		History: history.Options{Cache: history.NewCache(options.ResidentBytes / cacheDivisor)},
 		OnSplit: func(child shardserver.Child, done func()) {
@@ -363,18 +343,15 @@ func (r *replay) exportShards(directory string) ([]*meridianv1.ShardBackup, erro
 	return shards, runOnAll(r.ctx, len(cuts), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		id := cuts[index].Shard
 		shardDirectory := getShardDirectory(directory, id)
-		cut, err := awaitCallback(ctx, func(done func(*meridianv1.ShardCut, error)) { r.shards[id].Export(shardDirectory, done) })
+		isDeferred := func(name string) bool { return deferred.IsPlaceholder(filepath.Join(shardDirectory, name)) }
+		cut, err := awaitCallback(ctx, func(done func(*meridianv1.ShardCut, error)) { r.shards[id].Export(shardDirectory, isDeferred, done) })
 		if err != nil {
 			return err
 		}
-		var list fileList
-		err = readFiles(shardDirectory, func(path string, data []byte) error {
-			list.addPart(path, data)
-			return ctx.Err()
-		})
+		files, err := describeExportedFiles(ctx, shardDirectory)
 		// The replayer's clock is not that of the cluster.
 		cut.Channels, cut.Time = nil, 0
-		shards[index] = &meridianv1.ShardBackup{Cut: cut, Files: list.getFiles()}
+		shards[index] = &meridianv1.ShardBackup{Cut: cut, Files: files}
 		return err
 	})
 }

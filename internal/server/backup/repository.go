@@ -26,7 +26,6 @@ const (
 	baseSuffix         = ".json"
 )
 
-// repositoryDirectories is in the order of deletion. Without its manifest, a base needs neither its parts nor its increments.
 var repositoryDirectories = []string{baseDirectory, incrementDirectory, basePartDirectory, catalogDirectory}
 
 // concurrentRequestCount objects are read or deleted at a time.
@@ -76,11 +75,13 @@ func newMissingObjectError(name string) error {
 // repository is the store of one cluster's continuous backup. No object in it is ever changed.
 type repository struct{ store archive.Store }
 
-// base is a full backup in a repository.
+// base is a backup of one cut in a repository.
 type base struct {
 	// id is the position of an increment that was stored before the cut, and a random suffix.
 	id       string
 	position position
+	// parentID is set while the base is written.
+	parentID string
 	manifest *meridianv1.BackupManifest
 	// checksum is the SHA-256 digest of the manifest's object.
 	checksum []byte
@@ -113,9 +114,13 @@ func (r repository) readObject(object archive.Object) ([]byte, error) {
 		// A bucket refuses an empty range.
 		return nil, nil
 	}
-	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
-	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
-		if err = fmt.Errorf("read %s: %w", object.Name, err); errors.Is(err, fs.ErrNotExist) || errors.Is(err, history.ErrTruncatedObject) {
+	return r.readRange(object.Name, 0, object.SizeBytes)
+}
+
+func (r repository) readRange(name string, offset, length int64) ([]byte, error) {
+	content := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	if err := r.store.ReadObject(name, offset, length, content); err != nil {
+		if err = fmt.Errorf("read %s: %w", name, err); errors.Is(err, fs.ErrNotExist) || errors.Is(err, history.ErrTruncatedObject) {
 			return nil, unusableError{err}
 		}
 		return nil, err

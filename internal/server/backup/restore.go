@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +18,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/deferred"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // Verify checks the size and the digest of every file, and its own checksums unless the nodes have.
@@ -48,12 +52,12 @@ func verifyChecksums(manifest *meridianv1.BackupManifest, directory string) erro
 func (b *Backup) readShard(shard *meridianv1.ShardBackup, consume func(path string, data []byte) error) error {
 	directory := getShardDirectory(b.Directory, shard.Cut.Shard)
 	return readVerifiedFiles(directory, shard.Files, func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
-		return readFileParts(filepath.Join(directory, listed.Path), consume)
+		return readFileParts(vfs.Default, filepath.Join(directory, listed.Path), consume)
 	}, consume)
 }
 
-// RestoreReplica gives the new replica of shard in directory its state from source, unless it has state.
-func RestoreReplica(source *meridianv1.RestoreSource, shard command.ShardID, directory string) error {
+// RestoreReplica gives the new replica of shard in directory its state from source, unless it has state. files is the node's, which reads placeholders.
+func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard command.ShardID, directory string) error {
 	origin := shardserver.RestoreOrigin{ID: source.RestoreId, IdleTimestamp: source.CutTimestamp}
 	err := shardserver.Restore(vfs.Default, directory, origin, func(outputDirectory string) error {
 		opened, err := Open(source.Directory)
@@ -69,10 +73,68 @@ func RestoreReplica(source *meridianv1.RestoreSource, shard command.ShardID, dir
 		if err := opened.readShard(opened.Manifest.Shards[index], output.writePart); err != nil {
 			return err
 		}
-		return output.finishFile()
+		if err := output.finishFile(); err != nil {
+			return err
+		}
+		return expandPlaceholders(files, opened.Manifest.Shards[index], outputDirectory)
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard %d, whose backup must be at the same path on every initial node: %w", shard, err)
 	}
 	return nil
+}
+
+// expandPlaceholders gives the deferred files of shard, which are in directory, their holes. It checks that files can read each of their locations.
+func expandPlaceholders(files vfs.FS, shard *meridianv1.ShardBackup, directory string) error {
+	isReadable := map[string]bool{}
+	for _, listed := range shard.Files {
+		if listed.DeferredLocation == "" {
+			continue
+		}
+		path := filepath.Join(directory, listed.Path)
+		encoded, err := os.ReadFile(path)
+		if err == nil {
+			err = deferred.WritePlaceholder(path, encoded)
+		}
+		if err != nil {
+			return err
+		}
+		// The placeholder of a small run has all of it.
+		if !isReadable[listed.DeferredLocation] {
+			if err := readFirstByte(files, path); err != nil {
+				return fmt.Errorf("give this node access to %s, or restore with --download-history 0: %w", listed.DeferredLocation, err)
+			}
+			isReadable[listed.DeferredLocation] = !deferred.IsRun(path)
+		}
+	}
+	return nil
+}
+
+func readFirstByte(files vfs.FS, path string) error {
+	file, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return errors.Join(err, file.Close())
+}
+
+// VerifyArchive reads the objects of archive, the store of the cluster's history, that the backup needs. It returns their size.
+func (b *Backup) VerifyArchive(ctx context.Context, archive history.ObjectStore) (int64, error) {
+	var verifiedBytes atomic.Int64
+	err := runOnAll(ctx, len(b.Manifest.Shards), concurrentRequestCount, func(_ context.Context, index int) error {
+		sizeBytes, err := shardserver.VerifyBackupArchive(getShardDirectory(b.Directory, b.Manifest.Shards[index].Cut.Shard), archive)
+		verifiedBytes.Add(sizeBytes)
+		return err
+	})
+	return verifiedBytes.Load(), err
+}
+
+// SumDeferredBytes returns, by location, the size of the history that the restored nodes fetch from there.
+func (b *Backup) SumDeferredBytes() map[string]int64 {
+	bytesByLocation := map[string]int64{}
+	for _, file := range selectFiles(b.Manifest, func(file *meridianv1.BackupFile) bool { return file.DeferredLocation != "" }) {
+		bytesByLocation[file.DeferredLocation] += file.DeferredBytes
+	}
+	return bytesByLocation
 }

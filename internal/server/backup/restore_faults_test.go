@@ -80,7 +80,7 @@ func TestRestoreWarnsOfAGapThatOnlyTheCatalogShows(t *testing.T) {
 func TestOutageOrRefusalIsNotDamage(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
 		_, newest := s.addChain()
-		object := archive.Object{Name: newest.getPartName(1, 0), SizeBytes: 1}
+		object := archive.Object{Name: newest.listParts()[0].Name, SizeBytes: 1}
 		outage, objectFault := failCalls(operationRead, io.ErrUnexpectedEOF, ""), failCalls(operationRead, io.ErrUnexpectedEOF, object.Name)
 		var startTime time.Time
 		for description, fault := range map[string]storeFault{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,10 @@ type RestorePoint struct {
 	Warnings []error
 
 	repository repository
+	// location is that of repository, as a result of ResolveLocation.
+	location string
+	// parts is the listing of the last selectPlan.
+	parts *partListing
 	// catalog says which objects must exist, and is empty if the location has none. A restore verifies what it reads, so it
 	// also tries a record that is not usable.
 	catalog   *catalog
@@ -75,7 +80,11 @@ func FindRestorePoint(ctx context.Context, location string, untilTime int64) (*R
 	if err != nil {
 		return nil, err
 	}
-	return findRestorePointIn(ctx, store, untilTime)
+	point, err := findRestorePointIn(ctx, store, untilTime)
+	if err == nil {
+		point.location, err = ResolveLocation(location)
+	}
+	return point, err
 }
 
 func findRestorePointIn(ctx context.Context, store archive.Store, untilTime int64) (*RestorePoint, error) {
@@ -102,6 +111,11 @@ func (p *RestorePoint) skipBase(source *base, err error) {
 	}
 }
 
+// DescribeSkippedBases returns the errors of the bases that the point would have used if they were intact, or nil.
+func (p *RestorePoint) DescribeSkippedBases() error {
+	return errors.Join(slices.Collect(maps.Values(p.unusableBases))...)
+}
+
 // listExpectedBases returns the listed manifests and those that only the catalog has, oldest first. A read of the latter fails.
 func (p *RestorePoint) listExpectedBases() ([]archive.Object, error) {
 	objects, err := p.repository.listBases()
@@ -117,6 +131,9 @@ func (p *RestorePoint) listExpectedBases() ([]archive.Object, error) {
 // selectPlan takes the newest usable base up to untilTime.
 func (p *RestorePoint) selectPlan() error {
 	objects, err := p.listExpectedBases()
+	if err == nil {
+		p.parts, err = p.repository.listParts()
+	}
 	if err != nil {
 		return err
 	}
@@ -163,7 +180,7 @@ func (p *RestorePoint) selectPlan() error {
 }
 
 func (p *RestorePoint) verifyBase(candidate *base) error {
-	if err := cmp.Or(p.unusableBases[candidate.id], p.repository.verifyParts(candidate)); err != nil {
+	if err := cmp.Or(p.unusableBases[candidate.id], p.parts.verifyBase(candidate)); err != nil {
 		return err
 	}
 	return p.repository.verifyBasePosition(candidate)

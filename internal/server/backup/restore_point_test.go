@@ -24,12 +24,16 @@ import (
 
 func newTestBase(at position, time int64, version uint32) *base {
 	shard := &meridianv1.ShardBackup{Cut: newTestCut(time), Files: []*meridianv1.BackupFile{{Path: "rows/table", SizeBytes: 1}}}
-	return &base{id: at.String() + "-TEST", position: at, manifest: &meridianv1.BackupManifest{FormatVersion: version, Shards: []*meridianv1.ShardBackup{shard}}}
+	created := &base{id: at.String() + "-TEST", position: at, manifest: &meridianv1.BackupManifest{FormatVersion: version, Shards: []*meridianv1.ShardBackup{shard}}}
+	if created.isIncremental() {
+		shard.Files[0].Parts = []*meridianv1.BackupPart{{Name: created.getPartName(digestPart([]byte{byte(time)})), SizeBytes: 1}}
+	}
+	return created
 }
 
 func (s *simulation) addBase(at position, time int64, version uint32) *base {
 	added := newTestBase(at, time, version)
-	s.requireNoError(errors.Join(s.CreateObject(added.getPartName(1, 0), []byte{0}), repository{s.memoryStore}.writeManifest(s.Context(), added)))
+	s.requireNoError(errors.Join(s.CreateObject(added.listParts()[0].Name, []byte{byte(time)}), repository{s.memoryStore}.writeManifest(s.Context(), added)))
 	return added
 }
 
@@ -91,7 +95,7 @@ func TestUnreadableIncrementDoesNotSelectTheShorterChainOfAFork(t *testing.T) {
 func TestRestoreDoesNotSilentlyFallBackToAnEarlierChain(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
 		s.addBase(position{1, 0}, 10, formatVersion)
-		s.editObjects(deleteContent, s.addBase(position{2, 0}, 20, formatVersion).getPartName(1, 0))
+		s.editObjects(deleteContent, s.addBase(position{2, 0}, 20, formatVersion).listParts()[0].Name)
 		if _, err := s.readPoint(LatestTime, nil); !errors.Is(err, errUnusable) {
 			s.Fatalf("the error is %v, expected that of the missing part", err)
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -21,6 +23,9 @@ type Service struct {
 	// ListServers returns the node's open replicas.
 	ListServers func() map[command.ShardID]*shardserver.Server
 	Host        *replica.Host
+	// FS has the files of the replicas.
+	FS     vfs.FS
+	NodeID platform.NodeID
 
 	exportMutex sync.Mutex
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -117,9 +118,12 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 			reply.Cut, err = awaitCallback(ctx, backup.Cut)
 			return err
 		},
-		func(*meridianv1.BackupReply) (err error) {
+		func(reply *meridianv1.BackupReply) (err error) {
 			if err = awaitError(ctx, backup.Resume); err == nil {
 				exported, err = s.exportCheckpoint(ctx, backup)
+			}
+			if err == nil && request.ListsFiles {
+				reply.Files, err = s.listFiles(exported)
 			}
 			return err
 		},
@@ -137,11 +141,28 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 			return err
 		}
 	}
-	if err := sendFiles(exported, stream.sendReply); err != nil {
+	return s.transferFiles(stream, backup, exported, request.OmittedIndexes)
+}
+
+// transferFiles sends and verifies the files of exported, apart from those at omittedIndexes.
+func (s *Service) transferFiles(stream *shardStream, backup *shardserver.Backup, exported shardserver.ExportedFiles, omittedIndexes []uint32) error {
+	isOmitted := map[string]bool{}
+	for _, index := range omittedIndexes {
+		if int(index) >= len(exported.Files) {
+			return status.Errorf(codes.InvalidArgument, "omitted_indexes has %d, expected less than %d", index, len(exported.Files))
+		}
+		isOmitted[exported.Files[index].Name] = true
+	}
+	exported.Files = slices.DeleteFunc(slices.Clone(exported.Files), func(file shardserver.ExportedFile) bool { return isOmitted[file.Name] })
+	if err := s.sendFiles(exported, stream.sendReply); err != nil {
 		return err
 	}
+	var sizeBytes int64
+	for _, file := range exported.Files {
+		sizeBytes += file.SizeBytes
+	}
 	// This follows the transfer, so that it also finds damage that occurred during it.
-	return stream.awaitVerification(backup.Verify, sumFileBytes(&meridianv1.ShardBackup{Files: exported.Files}))
+	return stream.awaitVerification(func() error { return backup.Verify(func(name string) bool { return isOmitted[name] }) }, sizeBytes)
 }
 
 // exportCheckpoint lets one of the node's shards write its checkpoint at a time. All of them at once take
@@ -153,18 +174,18 @@ func (s *Service) exportCheckpoint(ctx context.Context, backup *shardserver.Back
 }
 
 // sendFiles fails if a file of exported is missing or shorter than listed.
-func sendFiles(exported shardserver.ExportedFiles, send func(*meridianv1.BackupReply) error) error {
+func (s *Service) sendFiles(exported shardserver.ExportedFiles, send func(*meridianv1.BackupReply) error) error {
 	for _, listed := range exported.Files {
 		var sentBytes int64
-		err := readFileParts(filepath.Join(exported.Directory, listed.Path), func(data []byte) error {
+		err := readFileParts(s.FS, filepath.Join(exported.Directory, listed.Name), func(data []byte) error {
 			sentBytes += int64(len(data))
-			return send(&meridianv1.BackupReply{Path: listed.Path, Data: data})
+			return send(&meridianv1.BackupReply{Path: listed.Name, Data: data})
 		})
 		if err != nil {
 			return err
 		}
 		if sentBytes < listed.SizeBytes {
-			return fmt.Errorf("%s has %d bytes, expected %d: the replica was removed", listed.Path, sentBytes, listed.SizeBytes)
+			return fmt.Errorf("%s has %d bytes, expected %d: the replica was removed", listed.Name, sentBytes, listed.SizeBytes)
 		}
 	}
 	return nil

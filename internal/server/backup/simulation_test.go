@@ -179,6 +179,9 @@ type fakeSource struct {
 	recordedTime atomic.Int64
 }
 
+// longBaseInterval outlasts every test.
+const longBaseInterval = 6 * time.Hour
+
 // baseDuration is the time that the transfer of a base takes after its only part.
 const baseDuration = 3 * time.Second
 
@@ -205,7 +208,7 @@ func (s *fakeSource) readIncrement(_ context.Context, end chainEnd) (*meridianv1
 
 func (s *fakeSource) copyBase(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	shard, writer := &meridianv1.ShardBackup{Cut: getPresentCut()}, output.newWriter(1)
-	err := writer.writePart("rows/table", []byte("content of the rows"))
+	err := writer.writePart("rows/table", fmt.Appendf(nil, "the rows at index %d", shard.Cut.Index))
 	if err == nil {
 		shard.Files, err = writer.finish()
 	}
@@ -237,7 +240,7 @@ func runSimulation(t *testing.T, run func(s *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		// The timer of each command's stopTimeout ends within the bubble.
 		t.Cleanup(func() { time.Sleep(2 * stopTimeout) })
-		run(&simulation{t, newMemoryStore(), &fakeSource{ClusterIdentity: ClusterIdentity{"own", "first"}}, FollowOptions{BaseInterval: DefaultBaseInterval}})
+		run(&simulation{t, newMemoryStore(), &fakeSource{ClusterIdentity: ClusterIdentity{"own", "first"}}, FollowOptions{BaseInterval: longBaseInterval}})
 	})
 }
 
@@ -299,7 +302,7 @@ func (s *simulation) requireNoError(err error) {
 func (s *simulation) restoreTo(store archive.Store, untilTime, expectedTime int64) (*RestorePoint, error) {
 	point, err := findRestorePointIn(s.Context(), store, untilTime)
 	for err == nil {
-		err = point.repository.readShard(s.Context(), point.base, point.base.manifest.Shards[0], func(string, []byte) error { return nil })
+		err = (&baseDownload{RestorePoint: point}).readShard(s.Context(), point.base.manifest.Shards[0], func(string, []byte) error { return nil })
 		if !errors.Is(err, errUnusable) {
 			break
 		}

@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
 // A kind of step that fails is delayed by minStepRetryDelay, which doubles up to checkInterval, or for a base up to maxBaseRetryDelay.
@@ -113,9 +109,10 @@ func (r *stepRunner) removeRecords(names ...string) {
 // prepareVerification calls onIntact if the step finds no damage. Cold storage is none for a record that was known to be cold.
 func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 	return func(ctx context.Context) (func(), error) {
-		v := verifier{repository: r.writer.newReadRepository(ctx), clusterID: r.writer.cluster.ClusterID, concurrency: concurrentRequestCount}
+		v := r.writer.newVerifier(ctx)
 		v.readsAll = next.kind == stepExpire
-		if next.kind == stepScrubLatest || next.kind == stepScrubEarlier {
+		v.firstReadPositions, v.isScrub = next.firstReadPositions, next.kind == stepScrubLatest || next.kind == stepScrubEarlier
+		if v.isScrub {
 			const scrubKindCount = 2
 			v.readsAll, v.concurrency, v.store = true, 1, pacedStore{v.store, ctx, max(1, r.ScrubBytesPerSecond/scrubKindCount)}
 		}
@@ -145,13 +142,20 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 // prepareUpload records a base, and stores the catalog, so that no other command takes its parts for garbage.
 func (r *stepRunner) prepareUpload() stepWork {
 	c, written := r.writer.catalog, newBase(r.writer.catalog.getLast())
-	c.addBase(record{BaseID: written.id, First: written.position, Last: written.position, State: stateUploading})
+	options := baseOptions{formatVersion: max(c.FormatVersion, catalogFormatVersion), bytesPerSecond: r.BaseBytesPerSecond, checks: &r.writer.checks}
+	if options.formatVersion >= incrementalFormatVersion {
+		options.parent = selectParent(c)
+	}
+	c.addBase(record{
+		BaseID: written.id, First: written.position, Last: written.position, State: stateUploading,
+		ParentID: options.parent.BaseID, OldestOwner: options.parent.OldestOwner,
+	})
 	commitError := r.writer.commit()
 	return func(ctx context.Context) (func(), error) {
 		err := commitError
 		if err == nil {
 			r.Logger.Info("taking a base")
-			err = r.writer.newReadRepository(ctx).writeBase(ctx, r.source, written, r.BaseBytesPerSecond)
+			err = r.writer.newReadRepository(ctx).writeBase(ctx, r.source, written, options)
 		}
 		if err != nil {
 			return func() { r.removeRecords(written.id) }, err
@@ -161,7 +165,8 @@ func (r *stepRunner) prepareUpload() stepWork {
 			complete.State, complete.VerifyTime = stateVerified, time.Now()
 			r.writer.applyVerification(complete, nil)
 			r.slots[stepCheck].nextTime, r.hasGarbage = time.Time{}, true
-			r.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
+			r.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()), "written_bytes", complete.SizeBytes,
+				"total_bytes", SumBackupBytes(written.manifest), "archived_bytes", sumArchivedBytes(written.manifest))
 		}, nil
 	}
 }
@@ -170,7 +175,10 @@ func (r *stepRunner) prepareDeletion() stepWork {
 	snapshot := r.writer.catalog.clone()
 	r.hasGarbage, r.deleteTime = false, time.Now()
 	return func(ctx context.Context) (func(), error) {
-		err := r.writer.repository.deleteGarbage(ctx, snapshot, r.Retention > 0)
+		deletedParts, err := r.writer.repository.deleteGarbage(ctx, snapshot, r.Retention > 0)
+		for _, part := range deletedParts {
+			r.writer.checks.checksByName.Delete(part.Name)
+		}
 		var clusterTime int64
 		if r.Retention > 0 {
 			// A full location gets no increment, which would have the time.
@@ -220,56 +228,4 @@ func (r *stepRunner) stopSteps() {
 		r.finishStep(<-r.results)
 	}
 	r.hasGarbage, r.currentTime, r.slots[stepCheck].nextTime = true, time.Time{}, time.Time{}
-}
-
-// deleteGarbage deletes the objects that no record of c refers to. It lists them before it verifies the epoch of c: a later
-// writer stores its own epoch before any object, so none of its objects is deleted. Increments are listed only with hasRetention.
-func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (err error) {
-	var garbage [][]archive.Object
-	for _, directory := range repositoryDirectories {
-		if directory == incrementDirectory && !hasRetention {
-			continue
-		}
-		objects, err := r.store.ListObjects(directory, "")
-		if err != nil {
-			return err
-		}
-		garbage = append(garbage, slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) }))
-	}
-	if err := r.verifyEpoch(c); err != nil {
-		return err
-	}
-	for _, objects := range garbage {
-		err := runOnAll(ctx, len(objects), concurrentRequestCount, func(ctx context.Context, index int) error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return r.store.DeleteObject(objects[index].Name)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for _, directory := range repositoryDirectories {
-		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
-	}
-	return err
-}
-
-// isGarbage reports whether name is that of a backup's object to which no record refers. Other files, such as those that a
-// file manager adds, are not garbage.
-func (c *catalog) isGarbage(name string) bool {
-	if path.Dir(name) == catalogDirectory {
-		version, _ := parseCatalogName(name)
-		return version > 0 && version+retainedCatalogCount <= c.getVersion()
-	}
-	at, err := parsePosition(name)
-	if err != nil {
-		return false
-	}
-	if path.Dir(name) == incrementDirectory {
-		return len(c.Runs) > 0 && at.isBefore(c.Runs[0].First)
-	}
-	baseID, _, _ := strings.Cut(path.Base(name), ".")
-	return c.findRecord(baseID) == nil
 }

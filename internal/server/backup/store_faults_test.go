@@ -246,7 +246,7 @@ func TestBaseDoesNotSurviveTheLossOfTheIncrementAtItsPosition(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
 		s.options.BaseInterval = settleTime
 		s.runCommand(settleTime + 2*baseDuration).kill()
-		s.options.BaseInterval = DefaultBaseInterval
+		s.options.BaseInterval = longBaseInterval
 		s.editObjects(deleteContent, slices.Concat(s.listNames("catalog/"), s.listNames("increments/")[5:])...)
 		s.stopAndRestore(s.runCommand(settleTime))
 	})

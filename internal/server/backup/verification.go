@@ -19,23 +19,30 @@ const minPacedReadBytes = 256 << 10
 // verifier compares records with the objects of a location.
 type verifier struct {
 	repository
+	checks    *partChecks
 	clusterID string
 	// readsAll is false if a listing suffices for a record that is already verified.
-	readsAll    bool
-	concurrency int
+	readsAll bool
+	// A part that checks has is read again only by a scrub, or if its owner is not before the element of firstReadPositions
+	// for the ID of the base.
+	isScrub            bool
+	firstReadPositions map[string]position
+	concurrency        int
+	// parts is nil until a base is verified.
+	parts *partListing
 }
 
 // verifyRecords passes each of records to report, with its new state, and with the damage that it has found or nil.
 // It returns at the first error that says nothing about a record, such as that of an outage.
-func (v verifier) verifyRecords(ctx context.Context, records []record, report func(verified record, damage error)) error {
+func (v *verifier) verifyRecords(ctx context.Context, records []record, report func(verified record, damage error)) error {
 	increments, err := v.listRuns(records)
 	if err != nil {
 		return fmt.Errorf("list the increments: %w", err)
 	}
 	for _, verified := range records {
-		readsContent := v.readsAll || !verified.isVerified()
+		readsContent, isComplete := v.readsAll || !verified.isVerified(), true
 		if verified.BaseID != "" {
-			err = v.verifyBase(ctx, &verified, readsContent)
+			isComplete, err = v.verifyBase(ctx, &verified, readsContent)
 		} else {
 			err = v.verifyRun(ctx, &verified, increments, readsContent)
 		}
@@ -43,6 +50,8 @@ func (v verifier) verifyRecords(ctx context.Context, records []record, report fu
 		case err == nil && !readsContent:
 			// A read of the content may have found damage meanwhile, which a listing cannot refute.
 			continue
+		case err == nil && !isComplete:
+			// The state stays.
 		case err == nil:
 			verified.State = stateVerified
 		case isColdStorageError(err):
@@ -54,45 +63,14 @@ func (v verifier) verifyRecords(ctx context.Context, records []record, report fu
 		default:
 			return fmt.Errorf("verify %v: %w", verified, err)
 		}
-		verified.VerifyTime = time.Now()
+		verified.VerifyTime, verified.HasDueParts = time.Now(), verified.HasDueParts && err == nil
 		report(verified, err)
 	}
 	return nil
 }
 
-// verifyBase completes a record without a checksum.
-func (v verifier) verifyBase(ctx context.Context, expected *record, readsContent bool) error {
-	name := base{id: expected.BaseID}.getManifestName()
-	objects, err := v.store.ListObjectsWithPrefix(name)
-	if err != nil {
-		return err
-	} else if len(objects) == 0 {
-		return newMissingObjectError(name)
-	}
-	found, err := v.readBase(objects[0])
-	if err != nil {
-		return err
-	}
-	if expected.Checksum != nil && !bytes.Equal(found.checksum, expected.Checksum) || found.manifest.ClusterId != v.clusterID {
-		return unusableError{fmt.Errorf("%s is not the manifest that was written", name)}
-	}
-	if err := v.verifyParts(found); err != nil || !readsContent {
-		return err
-	}
-	shards := found.manifest.Shards
-	err = runOnAll(ctx, len(shards), v.concurrency, func(ctx context.Context, index int) error {
-		return v.readShard(ctx, found, shards[index], func(string, []byte) error { return nil })
-	})
-	if err == nil && expected.Checksum == nil {
-		if err = v.verifyBasePosition(found); err == nil {
-			*expected = found.newRecord()
-		}
-	}
-	return err
-}
-
 // verifyRun completes a record without a checksum. listed is the result of listRuns.
-func (v verifier) verifyRun(ctx context.Context, expected *record, listed []archive.Object, readsContent bool) error {
+func (v *verifier) verifyRun(ctx context.Context, expected *record, listed []archive.Object, readsContent bool) error {
 	objects, err := selectRunObjects(*expected, listed)
 	if err != nil {
 		return err
@@ -153,7 +131,7 @@ func searchObjects(listed []archive.Object, name string) (index int, isListed bo
 	return slices.BinarySearchFunc(listed, name, func(object archive.Object, name string) int { return strings.Compare(object.Name, name) })
 }
 
-func (v verifier) describeIncrement(object archive.Object) (record, error) {
+func (v *verifier) describeIncrement(object archive.Object) (record, error) {
 	content, err := v.readObject(object)
 	if err != nil {
 		return record{}, err
@@ -195,7 +173,8 @@ func VerifyLocation(ctx context.Context, location string, reportDamage func(erro
 	if err != nil {
 		return 0, 0, err
 	}
-	err = verifier{source, c.ClusterID, true, concurrentRequestCount}.verifyRecords(ctx, slices.DeleteFunc(slices.Concat(c.Bases, c.Runs), record.isUnfinished), func(verified record, damage error) {
+	v := verifier{repository: source, checks: new(partChecks), clusterID: c.ClusterID, readsAll: true, concurrency: concurrentRequestCount}
+	err = v.verifyRecords(ctx, slices.DeleteFunc(slices.Concat(c.Bases, c.Runs), record.isUnfinished), func(verified record, damage error) {
 		if c.applyVerification(verified); damage == nil {
 			verifiedBytes += verified.SizeBytes
 		} else if !source.hasExpired(verified) {

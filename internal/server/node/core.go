@@ -254,7 +254,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 		return c.agent.OpenMachine(c.machineFS, directory, group)
 	}
 	if source := c.agent.State().Settings.GetRestore(); source != nil && len(genesis) > 0 {
-		if err := backup.RestoreReplica(source, command.ShardID(id), directory); err != nil {
+		if err := backup.RestoreReplica(c.options.FS, source, command.ShardID(id), directory); err != nil {
 			return nil, replica.Checkpoint{}, err
 		}
 	}

@@ -19,7 +19,7 @@ type gatedBackups struct {
 func newGatedBackups(core *Core) gatedBackups {
 	isCurrent := func() bool { return core.Agent().GetFreshness() == topology.FreshnessCurrent }
 	return gatedBackups{
-		service: &backup.Service{ListServers: core.Servers, Host: core.Host()}, agent: core.Agent(),
+		service: &backup.Service{ListServers: core.Servers, Host: core.Host(), FS: core.options.FS, NodeID: core.options.NodeID}, agent: core.Agent(),
 		grants: &logGrants{getStatus: core.Host().Status, isCurrent: isCurrent},
 	}
 }

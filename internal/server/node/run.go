@@ -35,6 +35,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/deferred"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/diskwait"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -82,6 +83,8 @@ type process struct {
 	archiver  *archive.Archiver
 	gateway   *gateway.Gateway
 	scrubber  scrub.Scrubber
+	// files has the old history of a restore, until it is fetched.
+	files *deferred.FS
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -272,8 +275,9 @@ func (p *process) openCore() (err error) {
 	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archiver.Archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	writeback := pacing.NewWritebackFS()
-	files := pacing.NewDeletionFS(writeback)
-	go files.ReleaseFiles()
+	deletions := pacing.NewDeletionFS(writeback)
+	go deletions.ReleaseFiles()
+	files := p.startDeferredFS(deletions)
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,6 +44,10 @@ type SandboxOptions struct {
 	// AllowsTLS12 is that of Config.
 	AllowsTLS12 bool
 	Logger      *slog.Logger
+	// Restore is that of InitOptions.
+	Restore *meridianv1.RestoreSource
+	// MemoryLimitBytes, if it is not 0, replaces sandboxMemoryLimitBytes.
+	MemoryLimitBytes int64
 }
 
 // RunSandbox is Run for a new cluster of one node with one replica, whose clock the Sandbox service advances. A sole voter
@@ -51,7 +56,7 @@ func RunSandbox(ctx context.Context, options SandboxOptions) error {
 	dataDirectory := filepath.Join(options.Directory, "node")
 	clusterID, err := Init(InitOptions{
 		DataDirectory: dataDirectory, ClusterDirectory: options.Directory, Addresses: []string{options.ClientAddress},
-		NodeCount: 1, ReplicaCount: 1, ShardCount: options.ShardCount, isSandbox: true,
+		NodeCount: 1, ReplicaCount: 1, ShardCount: options.ShardCount, Restore: options.Restore, isSandbox: true,
 	})
 	if err != nil {
 		return err
@@ -62,7 +67,7 @@ func RunSandbox(ctx context.Context, options SandboxOptions) error {
 	}
 	return Run(ctx, Config{
 		Release: options.Release, DataDirectory: dataDirectory, ListenAddress: options.ClientAddress, PeerListenAddress: options.PeerAddress,
-		Machine: "sandbox", MemoryLimitBytes: sandboxMemoryLimitBytes, DeadNodeTimeout: topology.DefaultDeadNodeTimeout,
+		Machine: "sandbox", MemoryLimitBytes: cmp.Or(options.MemoryLimitBytes, sandboxMemoryLimitBytes), DeadNodeTimeout: topology.DefaultDeadNodeTimeout,
 		AcceptsClockSteps: true, AllowsTLS12: options.AllowsTLS12, Logger: options.Logger, isSandbox: true,
 	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/storage/deferred"
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
 )
 
@@ -16,7 +17,10 @@ func (p *process) listChecks() (checks []scrub.Check) {
 		server.ListChecks(func(listed []scrub.Check) { result <- listed })
 		select {
 		case listed := <-result:
-			checks = append(checks, listed...)
+			for _, check := range listed {
+				check.Verify = deferred.SkipPlaceholders(check.Verify)
+				checks = append(checks, check)
+			}
 		case <-time.After(listChecksTimeout):
 		}
 	}

@@ -8,12 +8,15 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
+// ErrSourceUnavailable is wrapped by the error of a read of a restored file that is still in its backup, if that cannot be read.
+var ErrSourceUnavailable = errors.New("the restored history is still being fetched, and its backup is unavailable")
+
 // IsDamage reports whether readError shows wrong content, a missing file or an unreadable sector.
 func IsDamage(readError error) bool {
 	return errors.Is(readError, platform.ErrCorrupt) || errors.Is(readError, syscall.EIO)
 }
 
-// IsTransient reports whether err is a lack of disk space, descriptors or memory, which says nothing about the files.
+// IsTransient reports whether err is a lack of disk space, descriptors or memory, or ErrSourceUnavailable, which says nothing about the files.
 // The operation may succeed if it is repeated from its start.
 func IsTransient(err error) bool {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
@@ -21,5 +24,5 @@ func IsTransient(err error) bool {
 			return true
 		}
 	}
-	return false
+	return errors.Is(err, ErrSourceUnavailable)
 }

@@ -2,12 +2,14 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 // maxLoggedRecordBytes bounds the records of a RequestLookup.
@@ -112,6 +114,10 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridian
 	defer l.requestView.Close()
 	l.requestView.waitsForArchive, l.requestView.minAddress = true, known.endAddress
 	records, err := findRecords(&l.requestView, actor, requestID)
+	for errors.Is(err, diskio.ErrSourceUnavailable) {
+		// The read has already waited.
+		records, err = findRecords(&l.requestView, actor, requestID)
+	}
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)

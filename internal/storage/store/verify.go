@@ -17,9 +17,17 @@ const tableSuffix = ".sst"
 // VerifyExport reads every block of the tables that Export put in directory, and returns
 // platform.ErrCorrupt for a wrong checksum, so that damage is not copied to another replica. It blocks.
 func (s *Store) VerifyExport(directory string) error {
+	return s.VerifyExportExcept(directory, func(string) bool { return false })
+}
+
+// IsTable reports whether name is that of a table, which never changes.
+func IsTable(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+
+// VerifyExportExcept is VerifyExport, but does not read the tables whose names isSkipped accepts.
+func (s *Store) VerifyExportExcept(directory string, isSkipped func(name string) bool) error {
 	names, err := s.options.FS.List(directory)
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, tableSuffix) {
+		if err == nil && IsTable(name) && !isSkipped(name) {
 			err = s.verifyTable(s.options.FS, s.options.FS.PathJoin(directory, name))
 		}
 	}

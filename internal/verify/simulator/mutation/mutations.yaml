@@ -627,7 +627,7 @@
   mutated: "if err := error(nil); err != nil {\n\t\t\treturn 0, err"
 - name: deletion-ignores-the-epoch
   test: TestPausedWriterDamagesNothing
-  file: internal/server/backup/steps.go
+  file: internal/server/backup/garbage.go
   original: "if err := r.verifyEpoch(c); err != nil {"
   mutated: "if err := error(nil); err != nil {"
 - name: retention-only-lists

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// deleteGarbage deletes the objects that no record of c needs, and returns the parts among them. Increments are listed only with hasRetention.
+//
+// It lists the objects before it verifies the epoch of c: a later writer stores its own epoch before any object, so none of its
+// objects is deleted. That writer may still have a base that c has not, and take it as a parent. But it reads the parent's
+// manifest after it has stored its epoch, and the epoch is verified again between the deletions of the manifests and of the parts.
+// So either it finds no parent, or the parts stay.
+func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (deletedParts []archive.Object, err error) {
+	garbage := map[string][]archive.Object{}
+	for _, directory := range repositoryDirectories {
+		if directory == incrementDirectory && !hasRetention {
+			continue
+		}
+		objects, err := r.store.ListObjects(directory, "")
+		if err != nil {
+			return nil, err
+		}
+		garbage[directory] = slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) })
+	}
+	parts := r.excludeSharedParts(c, garbage[basePartDirectory])
+	// Without its manifest, a base needs neither its parts nor its increments.
+	if err := r.deleteInEpoch(ctx, c, garbage[baseDirectory]); err != nil {
+		return nil, err
+	}
+	parts, err = r.excludeHeldParts(parts)
+	if err := r.deleteInEpoch(ctx, c, slices.Concat(garbage[incrementDirectory], parts, garbage[catalogDirectory])); err != nil {
+		return nil, err
+	}
+	for _, directory := range repositoryDirectories {
+		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
+	}
+	return parts, err
+}
+
+func (r repository) deleteInEpoch(ctx context.Context, c *catalog, objects []archive.Object) error {
+	if err := r.verifyEpoch(c); err != nil {
+		return err
+	}
+	return r.deleteListedObjects(ctx, objects)
+}
+
+func excludeNames(objects []archive.Object, names []string) []archive.Object {
+	slices.Sort(names)
+	return slices.DeleteFunc(objects, func(object archive.Object) bool {
+		_, isNamed := slices.BinarySearch(names, object.Name)
+		return isNamed
+	})
+}
+
+func (r repository) deleteListedObjects(ctx context.Context, objects []archive.Object) error {
+	return runOnAll(ctx, len(objects), concurrentRequestCount, func(ctx context.Context, index int) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return r.store.DeleteObject(objects[index].Name)
+	})
+}
+
+// excludeSharedParts returns those of parts, whose owners have no record, to which no base of c refers.
+//
+// A base has no such part that its parent has not, so only the manifests of the bases without a recorded parent are read. If
+// one cannot be, or is not written yet, all parts stay that its record may refer to.
+func (r repository) excludeSharedParts(c *catalog, parts []archive.Object) []archive.Object {
+	for _, recorded := range c.Bases {
+		mayReferTo := func(part archive.Object) bool { return recorded.mayReferTo(part.Name) }
+		if c.findRecord(recorded.ParentID) != nil || !slices.ContainsFunc(parts, mayReferTo) {
+			continue
+		}
+		found, err := r.readRecordedBase(recorded)
+		if err != nil {
+			parts = slices.DeleteFunc(parts, mayReferTo)
+			continue
+		}
+		var names []string
+		for _, part := range found.listParts() {
+			names = append(names, part.Name)
+		}
+		parts = excludeNames(parts, names)
+	}
+	return parts
+}
+
+// mayReferTo reports whether the base of the record may have the part with name from another base.
+func (r record) mayReferTo(name string) bool {
+	at, _ := parsePosition(name)
+	// The record of a manifest that was found in a listing says nothing about its parent.
+	mayHaveParent := r.ParentID != "" || r.Checksum == nil && !r.isUnfinished()
+	return mayHaveParent && !at.isBefore(r.OldestOwner) && !r.First.isBefore(at)
+}
+
+// isGarbage reports whether name is that of a backup's object that has no record. Other files, such as those that a
+// file manager adds, are not garbage.
+func (c *catalog) isGarbage(name string) bool {
+	if path.Dir(name) == catalogDirectory {
+		version, _ := parseCatalogName(name)
+		return version > 0 && version+retainedCatalogCount <= c.getVersion()
+	}
+	at, err := parsePosition(name)
+	if err != nil || strings.Contains(name, holdInfix) {
+		return false
+	}
+	if path.Dir(name) == incrementDirectory {
+		return len(c.Runs) > 0 && at.isBefore(c.Runs[0].First)
+	}
+	ownerID, _ := parsePartName(name)
+	return c.findRecord(ownerID) == nil
+}

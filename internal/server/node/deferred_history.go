@@ -1,0 +1,22 @@
+package node
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/deferred"
+)
+
+// startDeferredFS wraps base, and fetches the history that a restore has left in its backup. Both last as long as the process,
+// since a node that is stopping still answers queries.
+func (p *process) startDeferredFS(base vfs.FS) *deferred.FS {
+	ctx := context.Background()
+	p.files = deferred.NewFS(ctx, base, func(location string) (deferred.ObjectReader, error) { return archive.OpenStore(ctx, location) })
+	// The data of a sandbox is deleted when it stops.
+	if !p.config.isSandbox {
+		go p.files.FetchFiles(p.config.DataDirectory, p.logger)
+	}
+	return p.files
+}
