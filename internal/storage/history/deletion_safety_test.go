@@ -11,7 +11,7 @@ import (
 )
 
 // faultyStore fails calls, and acknowledges uploads that it has dropped, damaged or truncated. It keeps an object once that was
-// read back whole, as a redundant archive does.
+// stored whole, as a redundant archive does.
 type faultyStore struct {
 	*memoryStore
 	random   *rand.Rand
@@ -30,12 +30,12 @@ func (s *faultyStore) PutObject(name string, content *io.SectionReader) error {
 	}
 	err := s.memoryStore.PutObject(name, content)
 	switch object := s.objects[name]; {
-	case s.drawFault():
-		object[s.random.IntN(len(object))]++
-	case s.drawFault():
-		s.objects[name] = object[:len(object)/2]
-	default:
+	case !s.drawFault():
 		s.intact[name] = true
+	case s.random.IntN(2) == 0:
+		object[s.random.IntN(len(object))]++
+	default:
+		s.objects[name] = object[:len(object)/2]
 	}
 	return err
 }
@@ -73,9 +73,10 @@ func TestOnlyVerifiedFilesOfARedundantArchiveAreDeleted(t *testing.T) {
 		archive.Store, archive.IsRedundant = store, seed > 0
 		for round := range 30 {
 			s.commitTransactions(60)
-			if round%10 == 2 {
+			switch round % 10 {
+			case 2:
 				s.splitShard(0)
-			} else if round%10 == 6 {
+			case 6:
 				s.mergeShards(0)
 			}
 			s.saveCheckpoints()

@@ -11,11 +11,17 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// Export is the history of a shard with Slots, as Log.Export or Log.ExportForCopying has put it in Directory for State.
+// Export is the history of a shard with Slots, as Log.ExportForMerging or another export has put it in Directory for State.
 type Export struct {
 	Directory string
 	State     []byte
 	Slots     command.SlotRange
+}
+
+// ExportForMerging is ExportForCopying with the copies of filters.
+func (l *Log) ExportForMerging(encodedState []byte, outputDirectory string) error {
+	defer l.linkFilterCopies(outputDirectory)
+	return l.ExportForCopying(encodedState, outputDirectory)
 }
 
 // MergeExports creates outputDirectory with the history of the merge of two adjacent shards, and returns the state with
@@ -89,6 +95,9 @@ func (m *exportMerger) addPredecessor(added predecessorState, source directory, 
 		if err := source.linkFile(file.getName(), output); err != nil {
 			return err
 		}
+	}
+	for _, listed := range added.archiveManifest.runs {
+		source.linkFilterCopy(listed.id[0], output)
 	}
 	return nil
 }

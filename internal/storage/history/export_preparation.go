@@ -39,8 +39,9 @@ func (l *Log) CopyOpenSegment(encodedState []byte, path string) (*SegmentCopy, e
 }
 
 // ExportWithCopy is Export, but completes and moves prepared if that is not nil and still belongs to the open segment.
-// prepared must be from this Log, and cannot be used again.
+// prepared must be from this Log, and cannot be used again. The export also has the copies of filters.
 func (l *Log) ExportWithCopy(encodedState []byte, outputDirectory string, prepared *SegmentCopy) error {
+	defer l.linkFilterCopies(outputDirectory)
 	return l.exportState(encodedState, outputDirectory, func(segment storedFile, output directory) error {
 		if prepared == nil || prepared.segment.number != segment.number || prepared.segment.pageCount > segment.pageCount {
 			return l.copySegment(segment, output)

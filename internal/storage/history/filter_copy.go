@@ -12,7 +12,8 @@ import (
 // Each new random request ID is checked against the filter of every archived run. Those outgrow the memory within days, and the
 // archive could not serve their reads. So a replica keeps a copy of each on its disk, as far as they fit. The copy is a local
 // run that has only indexRequestFilter, with the same lines in smaller nodes, and whose number is the first word of the archived
-// run's id. It is a cache: no state, snapshot or backup has it, and a damaged one is fetched again.
+// run's id. It is a cache: no state, snapshot or backup has it, and a damaged one is fetched again. The shard that a split or a
+// merge creates gets hard links, since its fetch would take longer with each year.
 
 // filterDiskDivisor bounds the copies of a node to a part of its disk. One copy takes at most half of what is left of that, so
 // the many small runs always fit.
@@ -57,6 +58,21 @@ func (l *Log) openFilterCopy(number uint64) bool {
 		l.updateVersion(func(next *version) { next.filterCopies = append(next.filterCopies, copied) })
 	}
 	return err == nil
+}
+
+// linkFilterCopies adds the copies of l and its predecessors to an export. Open deletes one that its state does not need, and
+// fetches one whose link has failed.
+func (l *Log) linkFilterCopies(outputDirectory string) {
+	for _, source := range l.listLogs() {
+		output := directory{source.directory.fs, outputDirectory, source.directory.prefix}
+		for _, copied := range source.publishedVersion.Load().filterCopies {
+			source.directory.linkFilterCopy(copied.number, output)
+		}
+	}
+}
+
+func (d directory) linkFilterCopy(number uint64, output directory) {
+	_ = d.fs.Link(d.getPath(makeFilterName(number)), output.getPath(makeFilterName(number))) // It is a cache.
 }
 
 // filterFetch is a copy in progress, which has the first nodeCount nodes of the filter of source.

@@ -138,15 +138,19 @@ func (s *shardSet) drainArchive() {
 }
 
 func (s *shardSet) exportShard(shard *testShard) Export {
+	return s.exportShardWith(shard, (*Log).Export)
+}
+
+func (s *shardSet) exportShardWith(shard *testShard, export func(*Log, []byte, string) error) Export {
 	exported := Export{s.makeDirectoryName(), shard.State, shard.Slots}
-	requireNoError(s.t, errors.Join(shard.log.Export(shard.State, exported.Directory), shard.log.VerifyExport(shard.State, exported.Directory)))
+	requireNoError(s.t, errors.Join(export(shard.log, shard.State, exported.Directory), shard.log.VerifyExport(shard.State, exported.Directory)))
 	return exported
 }
 
 func (s *shardSet) splitShard(index int) {
 	s.saveCheckpoints()
 	parent := s.shards[index]
-	child := &testShard{Export: s.exportShard(parent)}
+	child := &testShard{Export: s.exportShardWith(parent, func(log *Log, state []byte, directory string) error { return log.ExportWithCopy(state, directory, nil) })}
 	parent.Slots.Last = parent.Slots.First + command.Slot(int(parent.Slots.Last-parent.Slots.First)*(1+s.random.IntN(3))/4)
 	child.Slots.First = parent.Slots.Last + 1
 	s.shards = slices.Insert(s.shards, index+1, s.openShard(child))
@@ -155,7 +159,7 @@ func (s *shardSet) splitShard(index int) {
 // mergeShards merges the shard at index with the next one, and deletes the files of both.
 func (s *shardSet) mergeShards(index int) {
 	s.saveCheckpoints()
-	left, right := s.exportShard(s.shards[index]), s.exportShard(s.shards[index+1])
+	left, right := s.exportShardWith(s.shards[index], (*Log).ExportForMerging), s.exportShardWith(s.shards[index+1], (*Log).ExportForMerging)
 	merged := &testShard{Export: Export{Directory: s.makeDirectoryName(), Slots: command.SlotRange{First: left.Slots.First, Last: right.Slots.Last}}}
 	var err error
 	merged.State, err = MergeExports(s.options.FS, merged.Directory, right, left)
@@ -416,6 +420,27 @@ func TestHalvesOfASplitShareTheirPredecessors(t *testing.T) {
 		t.Errorf("the log has %d predecessors, expected 2", count)
 	}
 	s.assertShard(s.shards[0])
+}
+
+func TestSplitsAndMergesKeepTheCopiesOfFilters(t *testing.T) {
+	s := newShardSet(t, 3, true)
+	for range 3 {
+		s.commitTransactions(500)
+		s.drainArchive()
+		s.splitShard(0)
+		s.mergeShards(0)
+		filterCount := 0
+		for _, log := range s.shards[0].log.listLogs() {
+			for _, archived := range log.version.archived {
+				if filterCount += int(archived.getFilterNodeCount()); archived.getFilterNodeCount() > 0 && log.version.findFilterCopy(archived) == nil {
+					t.Fatalf("the log %v has no copy of the filter of the archived run %d", log.ancestry.id, archived.number)
+				}
+			}
+		}
+		if filterCount == 0 {
+			t.Fatal("no archived run has a filter")
+		}
+	}
 }
 
 func TestMissingFileOfAPredecessorIsDamage(t *testing.T) {
