@@ -274,6 +274,8 @@ type NodeUsage struct {
 	// The days until the history fills the disk, at its growth of the last day. It is 0 if the history does not grow, in the
 	// first two minutes of the process, and while a redundant archive takes it.
 	HistoryDaysLeft float32 `protobuf:"fixed32,33,opt,name=history_days_left,json=historyDaysLeft,proto3" json:"history_days_left,omitempty"`
+	// The size of the old history that the node has yet to fetch from the backup from which its cluster was restored.
+	DeferredHistoryBytes uint64 `protobuf:"varint,36,opt,name=deferred_history_bytes,json=deferredHistoryBytes,proto3" json:"deferred_history_bytes,omitempty"`
 	// The processes that the node has refused in the last 10 minutes, because another process has their node ID.
 	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
 	// The nodes that this one reaches only through a third, because the link is cut, slow or lossy.
@@ -518,6 +520,13 @@ func (x *NodeUsage) GetArchiveError() string {
 func (x *NodeUsage) GetHistoryDaysLeft() float32 {
 	if x != nil {
 		return x.HistoryDaysLeft
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetDeferredHistoryBytes() uint64 {
+	if x != nil {
+		return x.DeferredHistoryBytes
 	}
 	return 0
 }
@@ -3213,7 +3222,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xbb\r\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xf1\r\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -3245,7 +3254,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13time_uncertainty_ns\x18\" \x01(\x03R\x11timeUncertaintyNs\x121\n" +
 	"\x15pending_clock_step_ns\x18# \x01(\x03R\x12pendingClockStepNs\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12*\n" +
-	"\x11history_days_left\x18! \x01(\x02R\x0fhistoryDaysLeft\x12N\n" +
+	"\x11history_days_left\x18! \x01(\x02R\x0fhistoryDaysLeft\x124\n" +
+	"\x16deferred_history_bytes\x18$ \x01(\x04R\x14deferredHistoryBytes\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +

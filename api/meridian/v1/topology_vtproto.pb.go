@@ -91,6 +91,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.PendingClockStepNs = m.PendingClockStepNs
 	r.ArchiveError = m.ArchiveError
 	r.HistoryDaysLeft = m.HistoryDaysLeft
+	r.DeferredHistoryBytes = m.DeferredHistoryBytes
 	r.DamagedStatesTotal = m.DamagedStatesTotal
 	r.AuthorityStep = m.AuthorityStep
 	r.Slowness = m.Slowness.CloneVT()
@@ -1119,6 +1120,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.PendingClockStepNs != that.PendingClockStepNs {
+		return false
+	}
+	if this.DeferredHistoryBytes != that.DeferredHistoryBytes {
 		return false
 	}
 	if len(this.DuplicateProcesses) != len(that.DuplicateProcesses) {
@@ -2935,6 +2939,13 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.DeferredHistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredHistoryBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PendingClockStepNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingClockStepNs))
@@ -5730,6 +5741,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.PendingClockStepNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingClockStepNs))
 	}
+	if m.DeferredHistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredHistoryBytes))
+	}
 	if len(m.DuplicateProcesses) > 0 {
 		for _, e := range m.DuplicateProcesses {
 			l = e.SizeVT()
@@ -7776,6 +7790,25 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PendingClockStepNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredHistoryBytes", wireType)
+			}
+			m.DeferredHistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredHistoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -150,7 +150,8 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 }
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
-	a.manifest = new(meridianv1.BackupManifest)
+	// Only a base has anything of a later format.
+	a.manifest = &meridianv1.BackupManifest{FormatVersion: catalogFormatVersion}
 	view, err := cluster.findLeaders(a.ctx)
 	if err != nil {
 		return err
@@ -185,7 +186,6 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	for _, reply := range replies {
 		cuts = append(cuts, reply.Cut)
 	}
-	a.manifest.FormatVersion = selectFormatVersion(cuts)
 	if err := errors.Join(verifyNodeVersions(cuts), verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	usage.OutdatedCredentials = p.verifier.ListOutdatedCredentials(maxListedCredentialCount)
-	usage.ArchiveError = p.archiver.GetLastError()
+	usage.ArchiveError, usage.DeferredHistoryBytes = p.archiver.GetLastError(), uint64(p.files.GetRemainingBytes())
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
 		for shardID, server := range served.core.Servers() {

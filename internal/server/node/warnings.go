@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 )
@@ -33,6 +35,9 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 		}
 		if cause := node.Usage.GetArchiveError(); cause != "" {
 			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
+		}
+		if sizeBytes := node.Usage.GetDeferredHistoryBytes(); sizeBytes > 0 {
+			warnings = append(warnings, fmt.Sprintf("node %d has yet to fetch %s of old history from the restored backup: keep that backup", node.Id, humanize.IBytes(sizeBytes)))
 		}
 		if daysLeft := node.Usage.GetHistoryDaysLeft(); daysLeft > 0 && daysLeft < minHistoryDaysLeft {
 			warnings = append(warnings, fmt.Sprintf("the history fills the disk of node %d within %.0f day(s): "+
