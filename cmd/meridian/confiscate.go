@@ -10,66 +10,25 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+	"github.com/dovetailforge/meridian/internal/admin/tickets"
 )
 
-// confiscation holds the flags of `meridian confiscate` beside those of its ticket.
-type confiscation struct {
-	ticketFlags
-	recipient uint64
-}
-
-// newRequest returns the transaction that takes the money and the items from account. It has no request ID.
-func (c *confiscation) newRequest(account uint64) (*meridianv1.Request, error) {
-	if c.recipient == 0 || c.recipient == account {
-		return nil, fmt.Errorf("--to is %d, expected the receiving account, other than %d", c.recipient, account)
-	}
-	transaction, err := c.newTransaction(account, kindConfiscation)
-	if err != nil {
-		return nil, err
-	}
-	for _, text := range c.money {
-		currency, amount, err := parseAssetAmount("--money", "CURRENCY=AMOUNT", text)
-		if err != nil {
-			return nil, err
-		}
-		transaction.Pay(account, c.recipient, currency, amount)
-	}
-	for _, text := range c.items {
+func parseItemParts(texts []string) (parts []tickets.ItemPart, _ error) {
+	for _, text := range texts {
 		idText, quantityText, isPart := strings.Cut(text, "=")
 		itemID, idErr := strconv.ParseUint(idText, 10, 64)
 		quantity, quantityErr := strconv.ParseInt(quantityText, 10, 64)
-		switch destination := (client.Destination{Account: c.recipient}); {
-		case idErr != nil || itemID == 0 || isPart && (quantityErr != nil || quantity <= 0):
+		if idErr != nil || itemID == 0 || isPart && (quantityErr != nil || quantity <= 0) {
 			return nil, fmt.Errorf("--item is %q, expected ITEM or ITEM=QUANTITY with positive integers", text)
-		case isPart:
-			transaction.SplitItem(account, itemID, quantity, destination)
-		default:
-			transaction.MoveItem(account, itemID, destination)
 		}
+		parts = append(parts, tickets.ItemPart{ItemID: itemID, Quantity: quantity})
 	}
-	return transaction.Request(), nil
-}
-
-// checkTicket sets the ID of request, and refuses a ticket that was applied to the account with another body.
-func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client, request *meridianv1.Request) error {
-	makeKey := func(ticket ticketID) idempotency.Key {
-		// No ticketID has lower case, so these request IDs differ from those of every compensation.
-		seed := kindConfiscation + ":" + ticket
-		return idempotency.Key{Actor: request.GetAction().Actor, Kind: kindConfiscation, MakeRequestID: seed.makeRequestID}
-	}
-	isRepeat, err := c.setRequestID(command, ledger, request, makeKey)
-	if err != nil || isRepeat || !c.isDryRun {
-		return err
-	}
-	if err := checkSourceAccount(command.Context(), ledger, request.GetAction()); err != nil {
-		return err
-	}
-	return checkOverflow(command.Context(), ledger, request.GetAction(), c.recipient)
+	return parts, nil
 }
 
 func newConfiscateCommand() *cobra.Command {
-	var flags confiscation
+	var confiscation tickets.Confiscation
+	var money, items []string
 	command := &cobra.Command{
 		Use:   "confiscate ACCOUNT",
 		Short: "Move money or items from an account to another, at most once for a ticket",
@@ -79,11 +38,19 @@ func newConfiscateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	set := command.Flags()
-	set.Uint64Var(&flags.recipient, "to", 0, "the account that receives the money and the items")
-	set.StringArrayVar(&flags.money, "money", nil, "CURRENCY=AMOUNT to take; repeatable")
-	set.StringArrayVar(&flags.items, "item", nil, "ITEM to take with its contents, or ITEM=QUANTITY for a part of a stack; repeatable")
-	set.Uint32Var(&flags.reason, "reason", 0, "the reason code, which the history keeps")
-	run := flags.bindCommand(command, flags.newRequest, flags.checkTicket)
+	set.Uint64Var(&confiscation.Recipient, "to", 0, "the account that receives the money and the items")
+	set.StringArrayVar(&money, "money", nil, "CURRENCY=AMOUNT to take; repeatable")
+	set.StringArrayVar(&items, "item", nil, "ITEM to take with its contents, or ITEM=QUANTITY for a part of a stack; repeatable")
+	set.Uint32Var(&confiscation.Reason, "reason", 0, "the reason code, which the history keeps")
+	run := bindTicketCommand(command, &confiscation.Use, func(account uint64) (*meridianv1.Request, error) {
+		var moneyErr, itemErr error
+		confiscation.Money, moneyErr = parseAmounts("--money", "CURRENCY=AMOUNT", money)
+		confiscation.Items, itemErr = parseItemParts(items)
+		if err := errors.Join(moneyErr, itemErr); err != nil {
+			return nil, err
+		}
+		return confiscation.NewRequest(account)
+	}, confiscation.Prepare)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		err := run(command, arguments)
 		if client.GetCode(err) == meridianv1.Code_CODE_ITEM_CHECKED_OUT {

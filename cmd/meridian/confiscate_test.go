@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/takeover"
 )
 
 func newLeasedMint(session *client.Session, player client.Party) *meridianv1.Request {
@@ -40,8 +41,8 @@ func TestConcurrentRevocationsEndAllLeases(t *testing.T) {
 		player := client.Party{Account: account, Epoch: r.expectCode(instance, newCheckout(account, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
 		operator := r.dialRole("operator")
 		revocations.Go(func() {
-			if _, err := revokeLease(t.Context(), operator, account); err != nil {
-				t.Errorf("revokeLease(%d): %v", account, err)
+			if _, err := takeover.RevokeLease(t.Context(), operator, account); err != nil {
+				t.Errorf("RevokeLease(%d): %v", account, err)
 			}
 			if _, err := instance.Call(t.Context(), newLeasedMint(session, player)); client.GetCode(err) != meridianv1.Code_CODE_STALE_LEASE {
 				t.Errorf("account %d: error %v, expected a stale lease", account, err)

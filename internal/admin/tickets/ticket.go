@@ -1,4 +1,5 @@
-package main
+// Package tickets applies an operator's compensation or confiscation to an account at most once for a support ticket.
+package tickets
 
 import (
 	"context"
@@ -29,33 +30,34 @@ const (
 // ticketNamespace derives request IDs from tickets. Changing it would let every earlier ticket apply again.
 var ticketNamespace = uuid.MustParse("6d657269-6469-416e-8074-69636b657473")
 
-// ticketID is a support ticket's ID, trimmed and in upper case.
-type ticketID string
+// ID is a support ticket's ID, trimmed and in upper case.
+type ID string
 
-// foldTicket returns the ID that all letter cases and Unicode forms of text share.
-func foldTicket[Text ~string | ~[]byte](text Text) ticketID {
+// Fold returns the ID that all letter cases and Unicode forms of text share.
+func Fold[Text ~string | ~[]byte](text Text) ID {
 	folded := cases.Fold().String(strings.ToLower(norm.NFD.String(strings.TrimSpace(string(text)))))
 	// The folded form of U+0130 has a combining dot, but its lower case is a plain i.
-	return ticketID(strings.ToUpper(norm.NFC.String(strings.ReplaceAll(folded, "i\u0307", "i"))))
+	return ID(strings.ToUpper(norm.NFC.String(strings.ReplaceAll(folded, "i\u0307", "i"))))
 }
 
-// ambiguousTicketPattern matches each result of foldTicket that has another spelling in upper case, such as SS for ß or K for U+212A.
+// ambiguousTicketPattern matches each result of Fold that has another spelling in upper case, such as SS for ß or K for U+212A.
 var ambiguousTicketPattern = regexp.MustCompile("[^ -~]|[IK;`]|SS|ST|FF|FL")
 
-// listTicketIDs returns first the result of foldTicket. The others are some of the IDs under which earlier releases, which only
+// listTicketIDs returns first the result of Fold. The others are some of the IDs under which earlier releases, which only
 // converted to upper case, may have applied text.
-func listTicketIDs(text string) (tickets []ticketID) {
+func listTicketIDs(text string) (tickets []ID) {
 	text = strings.TrimSpace(text)
-	tickets = []ticketID{foldTicket(text)}
+	tickets = []ID{Fold(text)}
 	for _, spelling := range []string{text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ"), norm.NFC.String(strings.ToUpper(text))} {
-		if ticket := ticketID(strings.ToUpper(spelling)); !slices.Contains(tickets, ticket) {
+		if ticket := ID(strings.ToUpper(spelling)); !slices.Contains(tickets, ticket) {
 			tickets = append(tickets, ticket)
 		}
 	}
 	return tickets
 }
 
-func (t ticketID) makeRequestID(generation uint32) []byte {
+// MakeRequestID is the function of that name in an idempotency.Key.
+func (t ID) MakeRequestID(generation uint32) []byte {
 	id := uuid.NewSHA1(ticketNamespace, []byte(t))
 	if generation > 0 {
 		id = uuid.NewSHA1(id, fmt.Append(nil, generation))
@@ -65,8 +67,8 @@ func (t ticketID) makeRequestID(generation uint32) []byte {
 
 // findRegistration returns the state of the transaction that binds the ticket to its first account, and
 // that account or 0.
-func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (idempotency.State, uint64, error) {
-	state, err := idempotency.Key{Actor: command.ReservedAccount, Kind: kindTicket, MakeRequestID: t.makeRequestID}.FindState(ctx, ledger)
+func (t ID) findRegistration(ctx context.Context, ledger *client.Client) (idempotency.State, uint64, error) {
+	state, err := idempotency.Key{Actor: command.ReservedAccount, Kind: kindTicket, MakeRequestID: t.MakeRequestID}.FindState(ctx, ledger)
 	if accounts := state.Record.GetRelatedAccounts(); len(accounts) > 0 {
 		return state, accounts[0], nil
 	}
@@ -74,14 +76,14 @@ func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (
 }
 
 // newDeclaration returns a transaction without effects which records that the ticket is for accounts.
-func (t ticketID) newDeclaration(kind string, accounts ...uint64) *meridianv1.Request {
+func (t ID) newDeclaration(kind string, accounts ...uint64) *meridianv1.Request {
 	// A transaction needs an operation or a precondition. This claim is never set.
 	return client.NewTransaction(client.Party{Account: command.ReservedAccount}, kind).SetMetadata([]byte(t)).
 		AddRelatedAccounts(accounts...).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
 }
 
-// registerAccount binds the ticket to account unless it is bound already, and returns the ticket's first account.
-func (t ticketID) registerAccount(ctx context.Context, ledger *client.Client, account uint64) (uint64, error) {
+// RegisterAccount binds the ticket to account unless it is bound already, and returns the ticket's first account.
+func (t ID) RegisterAccount(ctx context.Context, ledger *client.Client, account uint64) (uint64, error) {
 	state, firstAccount, err := t.findRegistration(ctx, ledger)
 	if err != nil || firstAccount != 0 {
 		return firstAccount, err
