@@ -46,6 +46,10 @@ const (
 	hotSlotShare = 0.5
 	// minSplitShare is the part of the load that the smaller half of a split must have.
 	minSplitShare = 0.01
+	// A cold shard has at most 1/coldDivisor of the load from which one is split, so a merged one has a third.
+	coldDivisor = 6
+	// On a busy node it also has at most maxColdNodeShare of the node's work. Two such are too small to be split for a move.
+	maxColdNodeShare = tolerance / 4
 	// Every shard costs CPU, so none is split on a node with maxReplicasPerCore, and at least minReplicaLimit, replicas.
 	maxReplicasPerCore = 4
 	minReplicaLimit    = 16

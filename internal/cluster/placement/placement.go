@@ -1,7 +1,7 @@
-// Package placement decides where a cluster's replicas and leaders should be, and which shard to split.
+// Package placement decides where a cluster's replicas and leaders should be, and which shards to split or merge.
 //
 // Plan is a pure function of a Cluster. In order, it repairs what failures, drains and the operator's policy require,
-// balances the leaders, balances the replicas, and splits a shard. A later step is more expensive than an earlier one, and
+// balances the leaders, balances the replicas, and splits a shard or merges two. A later step is more expensive than an earlier one, and
 // reacts to load only if the earlier ones have nothing to do.
 //
 // Every move that balances lowers the higher of two nodes' loads, so a steady load ends in a placement that does not change.
@@ -24,8 +24,18 @@ type Cluster struct {
 	IsSettled bool
 	// MaySplit is false while a split is in progress, and when automatic splits are off.
 	MaySplit bool
+	// MayMerge is the same for merges. Merge is the one in progress, or the zero value.
+	MayMerge bool
+	Merge    PlannedMerge
 	// SplitRate, if not 0, is the Load.SustainedRate from which a shard is split even if it is not busy.
 	SplitRate float64
+}
+
+// PlannedMerge is two neighbouring shards that must get the same nodes.
+type PlannedMerge struct {
+	Lower, Upper uint32
+	// HasStarted says that they are like a shard that IsSplitting.
+	HasStarted bool
 }
 
 // Node is a member of the cluster.
@@ -51,7 +61,12 @@ type Node struct {
 type Group struct {
 	ID uint32
 	// IsTopology marks the topology group, which is repaired but has no load and no preferred leader.
-	IsTopology bool
+	IsTopology          bool
+	FirstSlot, LastSlot uint32
+	// HasAutomaticBoundary says that a Split made the boundary at FirstSlot. Only such a one is merged away.
+	HasAutomaticBoundary bool
+	// IsCold says that Load.IsCold has been true for long.
+	IsCold bool
 	// Replicas is the placement, the preferred leader first.
 	Replicas []Replica
 	// Leader is the node that leads, or 0.
@@ -110,6 +125,8 @@ const (
 	SetPlacement Action = iota + 1
 	// Split moves the slots from FirstSlot on to a new shard.
 	Split
+	// Merge plans the merge of the group with its neighbour Lower.
+	Merge
 )
 
 // Decision is one change of a group. Those of one group apply in order.
@@ -117,8 +134,8 @@ type Decision struct {
 	Action Action
 	Group  uint32
 	// Nodes has the preferred leader first.
-	Nodes     []uint32
-	FirstSlot uint32
+	Nodes            []uint32
+	FirstSlot, Lower uint32
 	// Description tells an operator what changes, and why.
 	Description string
 }
@@ -128,6 +145,7 @@ func Plan(cluster Cluster) []Decision {
 	p := newPlanner(cluster)
 	p.repairReplicas()
 	p.repairLeaders()
+	p.colocateMerge()
 	if p.IsPaused {
 		return p.decisions
 	}
@@ -137,6 +155,9 @@ func Plan(cluster Cluster) []Decision {
 	p.balance(replicas, len(p.decisions) == 0)
 	if len(p.decisions) == 0 && p.MaySplit {
 		p.planSplit()
+	}
+	if len(p.decisions) == 0 && p.MayMerge {
+		p.planMerge()
 	}
 	return p.decisions
 }

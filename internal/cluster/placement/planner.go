@@ -39,6 +39,7 @@ type group struct {
 	replicas []replica
 	// hasMoved is set once this plan has changed its set of nodes, and hasNewLeader once it has changed its preferred leader.
 	hasMoved, hasNewLeader bool
+	isMerging              bool
 }
 
 type replica struct {
@@ -71,6 +72,9 @@ func newPlanner(cluster Cluster) *planner {
 			if r.IsIncoming && !g.IsDamaged {
 				g.replicas[position].node.incomingCount++
 			}
+		}
+		if g.isMerging = p.Merge.Upper != 0 && (g.ID == p.Merge.Lower || g.ID == p.Merge.Upper); g.isMerging && p.Merge.HasStarted {
+			g.IsSplitting = true
 		}
 		p.groups[index] = g
 		g.addLoad(1)
@@ -205,7 +209,7 @@ func (g *group) listNodeIDs() []uint32 {
 
 // canMoveFreely reports whether the group may get a move that no failure requires.
 func (g *group) canMoveFreely() bool {
-	return g.IsMovable && g.IsInPlace && !g.IsSplitting && !g.hasMoved
+	return g.IsMovable && g.IsInPlace && !g.IsSplitting && !g.isMerging && !g.hasMoved
 }
 
 func sharesRack(n *node, replicas []replica) bool {

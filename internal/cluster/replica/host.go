@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -121,12 +122,17 @@ func (h *Host) TransferLeadership(group GroupID, node platform.NodeID) {
 	})
 }
 
+// EndedGroupIndex makes RemoveReplica unconditional, for a group that no node needs any more.
+const EndedGroupIndex = math.MaxUint64
+
 // RemoveReplica deletes the local replica of group, and any data that was set aside for it, if
 // configurationIndex, the index of a configuration without this node, is newer than the replica's own.
-// It is needed only for a replica that can reach none of the members that it knows.
+// It is needed only for a replica that can reach none of the members that it knows, and with EndedGroupIndex.
 func (h *Host) RemoveReplica(group GroupID, configurationIndex uint64) {
 	h.postRequest(func() {
-		if g := h.groupsByID[group]; g != nil {
+		if g := h.groupsByID[group]; g != nil && configurationIndex == EndedGroupIndex {
+			g.remove()
+		} else if g != nil {
 			g.handleRemoval(configuration{index: configurationIndex})
 		} else if h.setAsideGroups[group] && !h.changingGroups[group] {
 			h.removedGroups[group] = false

@@ -29,6 +29,8 @@ type route struct {
 	// hasHeldCalls is set if any pending call may be held.
 	hasHeldCalls bool
 	closed       bool
+	// isRetired is set once the shard was merged into another. The route then only waits for the replies to earlier calls.
+	isRetired bool
 	leaderSearch
 }
 
@@ -197,6 +199,13 @@ func (r *route) runTick() {
 		now := r.router.options.Runtime.MonotonicTime()
 		r.failPendingCalls(work, StatusDeadlineExceeded, func(call *pendingCall) bool { return call.Deadline <= now })
 		r.failAbandonedCalls(work)
+		if r.isRetired {
+			r.releaseHeldCalls(work)
+			if r.pending.getCount() > 0 {
+				r.needsTick.Store(true)
+			}
+			return
+		}
 		if r.target.Load() == 0 {
 			r.continueSearch(work)
 		} else {

@@ -54,7 +54,7 @@ type Router struct {
 	table atomic.Pointer[routeTable]
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 	mutex sync.Mutex
-	// nextSlotMap is the result of a split that may not have happened yet, or nil.
+	// nextSlotMap is the result of a split or a merge that may not have happened yet, or nil.
 	nextSlotMap atomic.Pointer[command.SlotMap]
 	returnPaths returnPathTable
 }
@@ -121,8 +121,8 @@ func (r *Router) SetSlotMap(slotMap *command.SlotMap) {
 	}
 }
 
-// ExpectSlotMap announces the slot map that a planned split will produce. The Router adopts it when
-// the split shard first refuses a moved slot, so calls do not wait for the topology group.
+// ExpectSlotMap announces the slot map that a planned split or merge will produce. The Router adopts it when
+// a shard first refuses a moved slot, so calls do not wait for the topology group.
 func (r *Router) ExpectSlotMap(next *command.SlotMap) { r.nextSlotMap.Store(next) }
 
 // handleWrongShard acts on the proof that shard no longer owns slot.
@@ -137,6 +137,16 @@ func (r *Router) handleWrongShard(shard command.ShardID, slot command.Slot) {
 // The Router keeps nodes.
 func (r *Router) SetPlacement(shard command.ShardID, nodes []platform.NodeID) {
 	r.getOrCreateRoute(shard).setPlacement(nodes)
+}
+
+// RetireShard ends the search for the leader of a shard that the slot map no longer has, and submits its held calls again.
+func (r *Router) RetireShard(shard command.ShardID) {
+	if retired := r.findRoute(uint64(shard)); retired != nil {
+		retired.update(func(work *followUp) {
+			retired.isRetired = true
+			retired.releaseHeldCalls(work)
+		})
+	}
 }
 
 // SetServer sets this node's replica of shard, or with nil removes it.

@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split or a timeout")
+	errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split, a merge or a timeout")
 	errReplicaStopped    = errors.New("the replica has failed or was closed")
 	errNotLeader         = errors.New("this replica does not lead the shard")
 )
@@ -107,7 +107,7 @@ func (b *Backup) Prepare(done func(error)) {
 func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 	s := b.server
 	s.post(func() {
-		if !b.holdsCheckpoints || b.isCut || s.leadership != b.leadership || !s.isCheckpointIdle() || s.isSplitting || s.shard.HasSplit() {
+		if !b.holdsCheckpoints || b.isCut || s.leadership != b.leadership || !s.isCheckpointIdle() || s.isSplitting || s.shard.HasSplit() || s.shard.IsMerging() {
 			done(nil, errBackupInterrupted)
 			return
 		}
@@ -319,7 +319,8 @@ func (s *Server) GetLogPosition(done func(*meridianv1.ShardCut, error)) {
 			return
 		}
 		s.group.ConfirmLeadership(leadership, func(confirmed bool) {
-			if !confirmed || s.leadership != leadership || s.isStopped() {
+			// The successor of a frozen shard may have acknowledged actions.
+			if !confirmed || s.leadership != leadership || s.isStopped() || s.shard.IsFrozen() {
 				done(nil, errNotLeader)
 				return
 			}

@@ -61,6 +61,8 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 		return 0, p.requireVersion(body.FinalizeUpgrade)
 	case *meridianv1.TopologyRequest_SplitShard:
 		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
+	case *meridianv1.TopologyRequest_MergeShards:
+		return p.requestMerge(body.MergeShards)
 	case *meridianv1.TopologyRequest_SetAuthority:
 		return 0, p.setAuthority(body.SetAuthority)
 	case *meridianv1.TopologyRequest_SetPolicy:

@@ -104,6 +104,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 		return
 	}
 	planner := &planner{draft: newDraft(c.state), observer: c.observer, loads: c.loads, logger: c.logger, wallTime: c.agent.options.Runtime.WallTime()}
+	planner.mergeID = c.agent.incarnation + planner.Version<<1 | 1
 	c.recordBranches(planner.draft)
 	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil

@@ -1,6 +1,11 @@
 package topology
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/placement"
 )
@@ -17,6 +22,9 @@ const (
 	settledFactor = 2
 )
 
+// DefaultMergeDelay is the default of PlacementPolicy.merge_delay_ms. A shard that is busy once a day is never cold for that long.
+const DefaultMergeDelay = 25 * time.Hour
+
 // loadTracker averages the loads in the nodes' reports. The controller does that, so that a shard's average outlives its leaders.
 type loadTracker struct {
 	// The counts are of the controller's plans, of which there is about one in a tick.
@@ -24,6 +32,7 @@ type loadTracker struct {
 	shards                                     map[uint32]*shardLoad
 	nodes                                      map[uint32]*nodeLoad
 	tick                                       int64
+	tickInterval                               time.Duration
 	// unsettledCount is the number of further plans without a change before the cluster is settled.
 	settledCount, unsettledCount float64
 }
@@ -35,15 +44,18 @@ type shardLoad struct {
 	sampleCount float64
 	// changeCount is sampleCount at the shard's latest change.
 	changeCount float64
+	// coldCount is the number of the latest samples in which the shard was cold.
+	coldCount int64
 }
 
-type nodeLoad struct{ busyCores, unavailableCores, sampleCount float64 }
+type nodeLoad struct{ coreCount, busyCores, unavailableCores, sampleCount float64 }
 
 func newLoadTracker(tuning Tuning) *loadTracker {
 	settleCount := float64(tuning.countTicks(tuning.SettleTime))
 	return &loadTracker{
 		recentCount: recentLoadFraction * settleCount, sustainedCount: sustainedLoadFraction * settleCount, coolDownCount: coolDownFraction * settleCount,
 		shards: map[uint32]*shardLoad{}, nodes: map[uint32]*nodeLoad{}, settledCount: settledFactor * settleCount, unsettledCount: settledFactor * settleCount,
+		tickInterval: tuning.TickInterval,
 	}
 }
 
@@ -68,6 +80,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 			t.nodes[node.Id] = &nodeLoad{}
 		}
 		load := t.nodes[node.Id]
+		load.coreCount = float64(usage.CoreCount)
 		load.sampleCount++
 		addSample(&load.busyCores, usage.BusyCores, load.sampleCount, t.sustainedCount)
 		addSample(&load.unavailableCores, usage.UnavailableCores, load.sampleCount, t.sustainedCount)
@@ -78,7 +91,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 		}
 		load := t.shards[shard.Id]
 		if load.lastSlot != shard.LastSlot {
-			load.lastSlot, load.sampleCount, load.changeCount, load.Slots = shard.LastSlot, 0, 0, nil
+			load.lastSlot, load.sampleCount, load.changeCount, load.coldCount, load.Slots = shard.LastSlot, 0, 0, 0, nil
 		}
 		if measured := leaders[shard.Id].GetLoad(); measured != nil {
 			load.sampleCount++
@@ -87,8 +100,24 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 			addSample(&load.SustainedRate, measured.CommandRate, load.sampleCount, t.sustainedCount)
 			addSample(&load.BusyFraction, measured.BusyFraction, load.sampleCount, t.coolDownCount)
 			load.Slots = convertSlotLoads(shard, measured.Slots)
+			if load.coldCount++; slices.ContainsFunc(shard.Placement, func(id uint32) bool {
+				node := t.getNodeLoad(id)
+				return !load.IsCold(float64(state.Policy.GetSplitCommandRate()), node.busyCores, node.coreCount)
+			}) {
+				load.coldCount = 0
+			}
 		}
 	}
+	if len(t.shards) > len(state.Shards()) {
+		maps.DeleteFunc(t.shards, func(id uint32, _ *shardLoad) bool { return state.FindGroup(id) == nil })
+	}
+}
+
+// isCold reports whether shard has been cold for the merge delay of the policy in state. A new controller counts from 0.
+func (t *loadTracker) isCold(shard uint32, state State) bool {
+	delayMs := cmp.Or(state.Policy.GetMergeDelayMs(), uint64(DefaultMergeDelay.Milliseconds()))
+	load := t.shards[shard]
+	return load != nil && uint64((time.Duration(load.coldCount)*t.tickInterval).Milliseconds()) >= delayMs
 }
 
 // convertSlotLoads returns nil unless reported covers exactly the slots of shard. Around a split, the two differ.

@@ -49,6 +49,10 @@ type Options struct {
 	PrepareSplit func(shard command.ShardID)
 	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
 	ProposeSplit func(split Split, metadata []byte)
+	// PrepareMerge tells the local replica of shard, in each tick, that it is a parent of the merge mergeID, and with 0 that it no longer is.
+	PrepareMerge func(shard command.ShardID, mergeID uint64, isUpper bool)
+	// ProposeMerge is ProposeSplit for the parent shard of merge.
+	ProposeMerge func(shard command.ShardID, merge Merge, metadata []byte)
 	// OnChange is called with each State after the one that NewAgent reads, and the records that
 	// changed. It runs on the Agent's queue and must not block.
 	OnChange func(state State, changes *meridianv1.Topology)

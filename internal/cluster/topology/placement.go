@@ -15,7 +15,9 @@ func (p *planner) planPlacement() {
 			p.editGroup(decision.Group).Placement = decision.Nodes
 			p.recordChange(decision.Group, decision.Description)
 		case placement.Split:
-			p.addChild(p.FindGroup(decision.Group), decision.FirstSlot, decision.Description)
+			p.addChild(p.FindGroup(decision.Group), decision.FirstSlot, true, decision.Description)
+		case placement.Merge:
+			p.planMerge(decision.Lower, decision.Group, true, decision.Description)
 		}
 	}
 }
@@ -73,7 +75,8 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 	cluster := placement.Cluster{
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
-		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && len(p.Shards()) < MaxShardCount,
+		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && !p.hasStartedMerge() && len(p.Shards()) < MaxShardCount,
+		MayMerge:  p.Policy.GetMergeDelayMs() != 0 && !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && p.findMergingShard() == nil && p.getNextShardID() <= maxMergedShardID,
 		SplitRate: float64(p.Policy.GetSplitCommandRate()), IsSettled: p.loads.unsettledCount == 0,
 	}
 	for index, node := range p.Nodes {
@@ -88,6 +91,9 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 	for index, group := range groups {
 		cluster.Groups[index] = p.describeGroup(group)
 	}
+	if upper := p.findMergingShard(); upper != nil {
+		cluster.Merge = placement.PlannedMerge{Lower: upper.Merge.Lower, Upper: upper.Id, HasStarted: upper.Merge.Merged != nil}
+	}
 	return cluster
 }
 
@@ -98,6 +104,7 @@ func (p *planner) describeGroup(record *meridianv1.GroupRecord) placement.Group 
 		IsMovable: leader != nil && len(record.InitialVoters) == 0, IsInPlace: isInPlace(record, leader) && record.Version != p.Version,
 		IsSplitting: record.Child != nil, IsDamaged: leader.GetDamaged(), Replicas: make([]placement.Replica, len(record.Placement)),
 	}
+	group.FirstSlot, group.LastSlot, group.HasAutomaticBoundary, group.IsCold = record.FirstSlot, record.LastSlot, record.HasAutomaticBoundary, p.loads.isCold(record.Id, p.State)
 	group.Load, group.IsCoolingDown = p.loads.getShardLoad(record.Id)
 	for index, node := range record.Placement {
 		report := p.observer.getReport(node)

@@ -23,6 +23,11 @@ func (b *statusBuilder) addPlacementWarnings() {
 				record.Id, 100*measured.BusyFraction, hot.First, 100*hot.Share)
 		}
 	}
+	if upper := b.state.findMergingShard(); upper != nil && upper.Merge.Merged == nil && !upper.Merge.Automatic {
+		if obstacle := b.state.findMergeObstacle(upper, b.leaders, func(node uint32) *meridianv1.NodeReport { return b.reports[node] }); obstacle != "" {
+			b.addWarning("the merge of shards %d and %d waits for %s: `meridian merge --cancel` ends it", upper.Merge.Lower, upper.Id, obstacle)
+		}
+	}
 	b.addSiteWarnings()
 }
 

@@ -19,6 +19,8 @@ type planner struct {
 	logger   *slog.Logger
 	// wallTime is in Unix nanoseconds, and only dates the descriptions of changes.
 	wallTime int64
+	// mergeID is the ID of a merge that this version plans. No other version or cluster has it, and it is not 0.
+	mergeID uint64
 	// leaders holds the report of each group's leader.
 	leaders map[uint32]*meridianv1.ReplicaReport
 }
@@ -28,6 +30,7 @@ func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
 	p.planUpgrade()
 	p.finishSplit()
+	p.continueMerge()
 	p.recordSlowNodes()
 	for _, group := range p.Groups {
 		p.recordMembers(group)

@@ -32,6 +32,9 @@ func (p *planner) setPolicy(requested *meridianv1.PlacementPolicy) error {
 	if requested.GetVersion() != present.Version {
 		return fmt.Errorf("the policy has version %d, but the request changes version %d: read it again", present.Version, requested.GetVersion())
 	}
+	if next.MergeDelayMs != 0 && !p.supportsMerges() {
+		return fmt.Errorf("the cluster is at version %d, and merge_delay_ms needs version %d: finish the upgrade with `meridian finalize-upgrade`", p.Active(), clusterversion.Version6)
+	}
 	if count := cmp.Or(next.ReplicaCount, p.Settings.ReplicaCount); int(count) != p.GetReplicaCount() {
 		if err := p.checkReplicaCount(count); err != nil {
 			return err
@@ -45,7 +48,7 @@ func (p *planner) setPolicy(requested *meridianv1.PlacementPolicy) error {
 	next.Version = p.Version
 	p.Policy, p.changed = next, true
 	p.logger.Info("placement policy changed", "paused", next.Paused, "splits_paused", next.SplitsPaused, "leader_sites", next.LeaderSites,
-		"replica_count", p.GetReplicaCount(), "split_command_rate", next.SplitCommandRate)
+		"replica_count", p.GetReplicaCount(), "split_command_rate", next.SplitCommandRate, "merge_delay_ms", next.MergeDelayMs)
 	return nil
 }
 

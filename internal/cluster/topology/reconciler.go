@@ -39,6 +39,7 @@ type localGroup struct {
 	// tickCount counts the ticks since this process first saw the replica.
 	tickCount int
 	split     splitAttempt
+	merge     mergeAttempt
 }
 
 func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {
@@ -58,6 +59,9 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 		if isHost(previousGroup, self) && !isHost(group, self) {
 			host.RemoveReplica(id, group.ConfigurationIndex)
 		}
+	}
+	for _, retired := range changes.RetiredShards {
+		r.removeIfReleased(retired)
 	}
 	for _, node := range changes.Nodes {
 		if node.Id == self && node.State == meridianv1.NodeState_NODE_STATE_REMOVED {
@@ -118,6 +122,7 @@ func (a *Agent) bootstrapReplica(options replica.BootstrapOptions, done func()) 
 
 func (r *reconciler) runTick(status replica.Status) {
 	state, hasTransferred := r.agent.State(), false
+	merging := state.findMergingShard()
 	for _, group := range status.Groups {
 		local := r.groups[group.Group]
 		if local == nil {
@@ -129,10 +134,12 @@ func (r *reconciler) runTick(status replica.Status) {
 		r.reportMissedSplit(group, state, local)
 		record := state.FindGroup(uint32(group.Group))
 		if len(record.GetPlacement()) == 0 {
+			r.removeIfReleased(state.FindRetiredShard(uint32(group.Group)))
 			continue
 		}
 		r.removeIfOrphaned(record, local)
 		r.continueSplit(group, record, local)
+		r.continueMerge(group, state, merging, local)
 		// One transfer in a tick keeps the pauses of different shards apart.
 		if r.isTransferDue(group, record, local) && !hasTransferred {
 			r.agent.host.TransferLeadership(group.Group, platform.NodeID(record.Placement[0]))

@@ -82,8 +82,10 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	case splitting != nil && (id == splitting.Child.Id || id == splitting.Id && lastSlot == splitting.Child.FirstSlot-1):
 		// A status lists both halves before finishSplit has recorded them.
 		return 0, retryableError{fmt.Errorf("the split of shard %d is not recorded yet", splitting.Id)}
+	case p.hasStartedMerge() || p.IsMerging(id):
+		return 0, retryableError{fmt.Errorf("shard %d is being merged", p.findMergingShard().Id)}
 	case shard == nil || id == topologyGroupID:
-		return 0, fmt.Errorf("shard %d does not exist", id)
+		return 0, p.describeMissingShard(id)
 	case shard.LastSlot != lastSlot:
 		return p.findCompletedSplit(shard, lastSlot)
 	case shard.Child != nil:
@@ -97,12 +99,12 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
-	return p.addChild(shard, (shard.FirstSlot+shard.LastSlot+1)/2, "split in the middle: an operator asked for it"), nil
+	return p.addChild(shard, (shard.FirstSlot+shard.LastSlot+1)/2, false, "split in the middle: an operator asked for it"), nil
 }
 
 // addChild plans the split that moves the slots of parent from firstSlot on to a new shard, and returns the ID of that. Its
 // first leader is the parent's replica, in the site of the parent's leader, whose node leads the fewest shards.
-func (p *planner) addChild(parent *meridianv1.GroupRecord, firstSlot uint32, description string) uint32 {
+func (p *planner) addChild(parent *meridianv1.GroupRecord, firstSlot uint32, isAutomatic bool, description string) uint32 {
 	leaderCounts, nodes := p.countLeaders(), slices.Clone(parent.Placement)
 	for _, node := range nodes {
 		if len(p.Policy.GetLeaderSites()) > 0 && p.FindNode(node).Location.GetSite() != p.FindNode(nodes[0]).Location.GetSite() {
@@ -110,7 +112,8 @@ func (p *planner) addChild(parent *meridianv1.GroupRecord, firstSlot uint32, des
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
-	child := &meridianv1.GroupRecord{Id: uint32(len(p.Shards()) + 1), FirstSlot: firstSlot, LastSlot: parent.LastSlot, Placement: nodes, Parent: parent.Id}
+	child := &meridianv1.GroupRecord{Id: p.getNextShardID(), FirstSlot: firstSlot, LastSlot: parent.LastSlot, Placement: nodes, Parent: parent.Id}
+	child.HasAutomaticBoundary = isAutomatic && p.supportsMerges()
 	p.editGroup(parent.Id).Child = child
 	p.recordChange(parent.Id, fmt.Sprintf("new shard %d, %s", child.Id, description))
 	return child.Id
@@ -230,6 +233,8 @@ func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, l
 	parent := state.FindGroup(uint32(group.Group)).GetParent()
 	if splitting := state.findSplittingShard(); splitting != nil && splitting.Child.Id == uint32(group.Group) {
 		parent = splitting.Id
+	} else if merged := state.findMergingShard().GetMerge().GetMerged(); merged != nil && merged.Id == uint32(group.Group) {
+		parent = merged.Parent
 	}
 	if parent == 0 {
 		return

@@ -144,6 +144,7 @@ func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime, DeletedExpireTime: s.DeletedExpireTime,
 		ActiveVersion: s.ActiveVersion, RequiredVersion: s.RequiredVersion, Branches: s.Branches,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
+		RetiredShards: selectChanged(s.RetiredShards, baseVersion),
 	}
 	if s.Policy.GetVersion() > baseVersion {
 		changes.Policy = s.Policy
@@ -168,9 +169,10 @@ func (s State) merge(changes *meridianv1.Topology) State {
 		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
 		ActiveVersion: max(s.ActiveVersion, changes.ActiveVersion), RequiredVersion: max(s.RequiredVersion, changes.RequiredVersion),
 		Branches: changes.Branches, Authority: cmp.Or(changes.Authority, s.Authority),
-		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
-		Groups:      putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
-		Credentials: deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),
+		Nodes:         putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
+		Groups:        deleteRetired(putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...), changes.RetiredShards...),
+		RetiredShards: putRecords(slices.Clone(s.RetiredShards), getRetiredKey, changes.RetiredShards...),
+		Credentials:   deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),
 	}}
 }
 

@@ -72,6 +72,11 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		next.applySplit(parent)
 		state, status.Settled = next.State, false
 	}
+	if next := newDraft(state); next.applyExecutedMerge(getReport) {
+		state = next.State
+	}
+	status.SlotMapVersion, status.RetiredShards = state.SlotMapVersion, state.RetiredShards
+	status.Settled = status.Settled && state.findMergingShard() == nil && !hasUnreleasedShard(state.RetiredShards)
 	b := statusBuilder{state, reports, findLeaders(state, getReport), status, newFailureModel(state, reports)}
 	for _, record := range state.Shards() {
 		shard := b.buildGroupStatus(record)
@@ -123,7 +128,7 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 	status := &meridianv1.GroupStatus{
 		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,
 		Leader: getReplicaNode(leader.GetReplicaId()), Term: view.GetTerm(), CommitIndex: view.GetCommitIndex(), Stalled: leader.GetStalled(),
-		Load: leader.GetLoad(), LastChange: record.LastChange,
+		Load: leader.GetLoad(), LastChange: record.LastChange, MergesWith: record.Merge.GetLower(),
 	}
 	for _, member := range view.GetMembers() {
 		status.Replicas = append(status.Replicas, b.buildReplicaStatus(view, member))

@@ -113,6 +113,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		options.Network = options.WrapNetwork(detours)
 	}
 	c := &Core{options: options, detours: detours, machines: map[command.ShardID]*shardMachine{}}
+	c.options.Shards.Merges = c.newMergeCombiner()
 	c.clock = clusterclock.New(clusterclock.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger, AcceptsSteps: options.AcceptsClockSteps,
 	})
@@ -121,7 +122,8 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology, Release: options.Release,
-		EncodeGenesis: encodeGenesis, PrepareSplit: c.prepareSplit, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
+		EncodeGenesis: encodeGenesis, PrepareSplit: c.prepareSplit, ProposeSplit: c.proposeSplit, PrepareMerge: c.prepareMerge, ProposeMerge: c.proposeMerge,
+		OnChange:     c.applyTopology,
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		Incarnation: options.Incarnation, MeasureLoad: c.measureLoad,
 	})
@@ -236,6 +238,7 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 		c.router.SetPlacement(split.Child, split.Nodes)
 		c.router.ExpectSlotMap(split.SlotMap)
 	}
+	c.routeMerges(state, changes)
 	if c.options.OnTopologyChange != nil {
 		c.options.OnTopologyChange(changes)
 	}

@@ -14,10 +14,15 @@ import (
 // cpuWindow is the least time over which the use of the cores is measured.
 const cpuWindow = 250 * time.Millisecond
 
-// measureLoad adds the loads of the led shards to report, and then the figures of CoreOptions.MeasureLoad.
+// measureLoad adds the loads of the led shards and the progress of a merge to report, and then the figures of CoreOptions.MeasureLoad.
 func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 	for _, replica := range report.Replicas {
-		if machine := c.findMachine(command.ShardID(replica.Group)); replica.Leader && machine != nil {
+		machine := c.findMachine(command.ShardID(replica.Group))
+		if machine == nil {
+			continue
+		}
+		progress := machine.GetMergeProgress()
+		if replica.PreparedMerge, replica.FrozenIndex = progress.PreparedID, progress.FrozenIndex; replica.Leader {
 			replica.Load = machine.GetLoad()
 		}
 	}

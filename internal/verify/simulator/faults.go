@@ -62,6 +62,9 @@ var membershipChange = fault{"membership-change", func(injector *faultInjector, 
 // interruptedHandoff is enabled more often in TargetLedger, because most actions of two shards are handed off.
 var interruptedHandoff = fault{"interrupted-handoff", (*faultInjector).interruptHandoff}
 
+// interruptedMerge is enabled only in the seeds that merge shards.
+var interruptedMerge = fault{"interrupted-merge", (*faultInjector).interruptMerge}
+
 // faultInjector injects faults at random times. Each seed enables its own subset of the faults, at its
 // own rate, because a run with all of them seldom gets far enough for a deep interleaving of a few.
 type faultInjector struct {
@@ -90,6 +93,9 @@ func newFaultInjector(s *simulation) *faultInjector {
 	}
 	if _, isLedger := s.system.(*ledgerSystem); isLedger && s.DrawChance(0.4) {
 		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{interruptedHandoff}, 1+len(injector.enabledFaults)/4)...)
+	}
+	if ledger, isLedger := s.system.(*ledgerSystem); isLedger && ledger.placement.mergesShards && s.DrawChance(0.6) {
+		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{interruptedMerge}, 1+len(injector.enabledFaults)/2)...)
 	}
 	if _, isReplica := s.system.(*replicaSystem); isReplica && s.DrawChance(0.2) {
 		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{forgottenChangeFault}, len(injector.enabledFaults))...)

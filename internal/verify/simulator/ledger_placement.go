@@ -22,7 +22,7 @@ var siteNames = []string{"site-a", "site-b", "site-c"}
 
 // placementConditions says what a seed asks of the planner, beyond repairs.
 type placementConditions struct {
-	followsLoad, hasSites, changesPolicy bool
+	followsLoad, hasSites, changesPolicy, mergesShards bool
 	// busyCoresSeed selects each node's use of its cores, since simulated work takes no time.
 	busyCoresSeed uint64
 }
@@ -33,6 +33,7 @@ func (l *ledgerSystem) drawPlacementConditions() {
 		l.growthCount = 2
 	}
 	l.placement.changesPolicy = l.placement.hasSites || l.growthCount > 0
+	l.drawMergeConditions()
 }
 
 // drawLocation is newLocation, with a random site in the seeds that have sites.
@@ -51,6 +52,10 @@ func (l *ledgerSystem) amplifyLoad(n *node, report *meridianv1.NodeReport) {
 		return
 	}
 	draw := (l.placement.busyCoresSeed + uint64(n.ID())<<32 + uint64(l.Now()/busyCoresPeriod)) * 0x9E3779B97F4A7C15 >> 56
+	// Every other period is calm.
+	if l.mergesByLoad() && l.Now()/busyCoresPeriod%2 == 1 {
+		return
+	}
 	report.Usage.CoreCount, report.Usage.BusyCores = simulatedCoreCount, simulatedCoreCount*float32(draw)/255
 	for _, replica := range report.Replicas {
 		if load := replica.Load; load != nil {
@@ -76,6 +81,9 @@ func (l *ledgerSystem) schedulePolicyChange() {
 		policy := &meridianv1.PlacementPolicy{
 			Version: agent.State().Policy.GetVersion(), Paused: l.DrawChance(0.1), ReplicaCount: uint32(l.replicaCount + l.growthCount*l.random.IntN(2)),
 		}
+		if l.mergesByLoad() {
+			policy.MergeDelayMs = simulatedMergeDelayMs
+		}
 		if l.placement.hasSites {
 			policy.LeaderSites = []string{drawElement(l.random, agent.State().Nodes...).Location.Site}
 		}
@@ -88,6 +96,7 @@ func (l *ledgerSystem) schedulePolicyChange() {
 // placementReasons maps a part of the description of a change to the name under which it is counted.
 var placementReasons = [][2]string{
 	{"of the one core", "split of a busy shard"}, {"a half of the shard", "split for balance"}, {"of its load", "move for load"},
+	{"have been cold", "merge of cold shards"}, {"to merge with", "move for a merge"},
 	{" leads", "leader moved to a site"}, {"a replica in site", "replica moved to a site"},
 	{"from 3 to 5 replicas", "growth to 5 replicas"}, {"from 5 to 3 replicas", "reduction to 3 replicas"},
 }

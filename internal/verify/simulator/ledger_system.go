@@ -127,6 +127,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	shards.History.Archive = l.archive.start(n)
 	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
+		l.reportFreeze(n, shard, index)
 		if process.IsAlive() && !l.digests.hasWrongResults(n) {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
 		}
@@ -141,7 +142,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
 		RoundTuning: round.Tuning{IsAlwaysLoaded: drawElement(l.random, true, false), LoadedInterval: drawElement(l.random, time.Millisecond, round.MaxInterval)},
-		MeasureLoad: func(report *meridianv1.NodeReport) { l.amplifyLoad(n, report) }, OnTopologyChange: l.countPlacementChanges,
+		MeasureLoad: func(report *meridianv1.NodeReport) { l.amplifyLoad(n, report) }, OnTopologyChange: l.observeTopology,
 		LogMirror:   n.checker.Mirror,
 		WrapNetwork: func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine {
@@ -186,6 +187,9 @@ func (l *ledgerSystem) startClients() {
 	l.scheduleClockOperator()
 	if l.placement.changesPolicy {
 		l.schedulePolicyChange()
+	}
+	if l.placement.mergesShards {
+		l.scheduleMerge()
 	}
 	if l.DrawChance(0.3) {
 		l.repeatUntilVerification(l.readFeed)
@@ -311,7 +315,7 @@ func (l *ledgerSystem) getTopology() topology.State {
 func (l *ledgerSystem) isPlacementComplete() bool {
 	leaders := l.findLeaders()
 	return !slices.ContainsFunc(l.getTopology().Groups, func(group *meridianv1.GroupRecord) bool {
-		return group.Child != nil || len(group.Placement) == 0 || slices.ContainsFunc(group.Placement, func(id uint32) bool {
+		return group.Child != nil || group.Merge != nil || len(group.Placement) == 0 || slices.ContainsFunc(group.Placement, func(id uint32) bool {
 			return !hasMemberOn(leaders[replica.GroupID(group.Id)], platform.NodeID(id))
 		})
 	})

@@ -20,6 +20,7 @@ func (l *ledgerSystem) verify() {
 	} else if l.DrawChance(lastingCutProbability / (1 - undecidedStartProbability)) {
 		l.runLastingCut()
 	}
+	l.finishMerges()
 	l.isVerifying = true
 	l.clients.Stop()
 	l.waitUntil("no request is in flight", l.clients.IsIdle)
@@ -38,7 +39,7 @@ func (l *ledgerSystem) verify() {
 	if !l.waitUntil("every account has been read", l.clients.IsIdle) {
 		return
 	}
-	l.counts["shard split"] += len(l.getTopology().Shards()) - len(l.initialSlotMap.Ranges)
+	l.counts["shard split"] += len(l.getTopology().Shards()) - len(l.initialSlotMap.Ranges) + len(l.getTopology().RetiredShards)/2
 	l.completeScan("an audit completes", l.runAudit)
 	l.completeScan("the feed reaches the present", l.readFeed)
 	if !l.hasFailed() {

@@ -22,6 +22,7 @@ const (
 	triggerHandoffSent     trigger = "handoff sent"
 	triggerHandoffApplied  trigger = "handoff applied"
 	triggerNewGroup        trigger = "new group"
+	triggerFreeze          trigger = "freeze"
 	triggerMachineOpened   trigger = "machine opened"
 	triggerCheckpoint      trigger = "checkpoint"
 	triggerSnapshotOffer   trigger = "snapshot offer"

@@ -1,0 +1,44 @@
+package node
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+)
+
+func (c *Core) newMergeCombiner() *shardserver.MergeCombiner {
+	return &shardserver.MergeCombiner{Create: c.createMergedShard, HasReplica: func(id command.ShardID) bool { return c.findMachine(id) != nil }}
+}
+
+func (c *Core) prepareMerge(id command.ShardID, mergeID uint64, isUpper bool) {
+	if machine := c.findMachine(id); machine != nil {
+		machine.PrepareMerge(mergeID, isUpper)
+	}
+}
+
+func (c *Core) proposeMerge(id command.ShardID, merge topology.Merge, metadata []byte) {
+	if machine := c.findMachine(id); machine != nil {
+		machine.ProposeMerge(shard.Merge{ID: merge.ID, Lower: merge.Lower, Upper: merge.Upper, Merged: merge.Merged, SlotMap: merge.SlotMap, Metadata: metadata})
+	}
+}
+
+func (c *Core) createMergedShard(merged shardserver.Merged, done func()) {
+	c.router.SetSlotMap(merged.SlotMap)
+	parent := replica.GroupID(merged.Upper)
+	options := replica.BootstrapOptions{Group: replica.GroupID(merged.Merged), Parent: &parent, Directory: merged.Directory, Index: merged.Index}
+	c.agent.BootstrapChild(options, merged.Metadata, done)
+}
+
+// routeMerges follows the update of the router's slot map.
+func (c *Core) routeMerges(state topology.State, changes *meridianv1.Topology) {
+	for _, retired := range changes.RetiredShards {
+		c.router.RetireShard(command.ShardID(retired.Id))
+	}
+	if merge, isMerging := state.FindMerge(); isMerging {
+		c.router.SetPlacement(merge.Merged, merge.Nodes)
+		c.router.ExpectSlotMap(merge.SlotMap)
+	}
+}
