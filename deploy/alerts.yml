@@ -65,6 +65,11 @@ groups:
         expr: sum(increase(meridian_shard_sessions_expired_total[5m])) > clamp_min(0.05 * sum(max by (shard) (max_over_time(meridian_shard_sessions[5m]))), 3)
         labels: {severity: page}
         annotations: {summary: "Over 5% of the sessions expired within 5 minutes, so their instances lost their leases."}
+      - alert: MeridianOnlinePlayersExceedMemory
+        expr: sum by (instance) (rate(meridian_shard_leased_accounts_evicted_total[2m])) > 100
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.instance }} evicts accounts that are in play. Raise its --memory-limit, or add nodes."}
       - alert: MeridianSettlementLag
         expr: max by (shard) (meridian_shard_settlement_lag_seconds) > 5
         for: 1m

@@ -130,6 +130,17 @@ tests:
         exp_samples: [{labels: '{alertname="MeridianSessionsExpiring", severity="page"}', value: 1}]
       - {expr: *firing, eval_time: 40m, exp_samples: []}
 
+  - name: lasting evictions of leased accounts open a ticket
+    interval: 15s
+    input_series:
+      - {series: 'meridian_groups{instance="a"}', values: 0x60}
+      - {series: 'meridian_shard_leased_accounts_evicted_total{instance="a", shard="1"}', values: 0+3000x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="MeridianOnlinePlayersExceedMemory", severity="ticket"}', value: 1}]
+
   - name: a stalled settlement pages
     interval: 15s
     input_series:

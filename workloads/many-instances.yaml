@@ -2,7 +2,8 @@
 extends: peak
 rate: 600000
 # A node accepts at most 50,000 connections, and fewer under a low limit on open files.
-cluster: {nodes: 6, shards: 12}
+# The online players need 12 KiB each, of which 40% is resident.
+cluster: {nodes: 6, shards: 12, memory_gib: 46}
 world:
   stored_items: 2000000000
   stored_wallets: 40000000

@@ -83,7 +83,9 @@ func createDirectories(options *Options) (created directories, err error) {
 func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	w := options.Workload
 	actionCount, readCount := w.CountCalls()
-	replicaBytes := w.World.StoredItems*replicaItemBytes + int64(actionCount*replicaCallBytes)
+	// The world has an offline player for each online one, however few items are asked for.
+	itemCount := max(w.World.StoredItems, 2*int64(w.World.OnlinePlayers)*w.World.ItemsPerPlayer.GetMedian())
+	replicaBytes := itemCount*replicaItemBytes + int64(actionCount*replicaCallBytes)
 	nodeCount, storedBytes := int64(w.Cluster.Nodes), int64(options.ReplicaCount)*replicaBytes
 	dataBytes = nodeCount*nodeBytes + storedBytes + min(storedBytes, nodeCount*maxLogBytes)
 	eventBytes, sampleBytes := bot.EstimateRecordBytes(actionCount, readCount)

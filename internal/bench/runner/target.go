@@ -14,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
+	"github.com/dovetailforge/meridian/internal/server/node"
 )
 
 const (
@@ -39,13 +40,13 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 	size := options.Workload.Cluster
 	options.logf("Starting %d nodes with %d shards of %d replicas", size.Nodes, size.Shards, options.ReplicaCount)
 	var err error
-	var archiveArguments []string
+	nodeArguments := buildMemoryArguments(options)
 	if options.WithOperations {
 		argument, err := createArchive(directory)
 		if err != nil {
 			return t, err
 		}
-		archiveArguments = []string{argument}
+		nodeArguments = append(nodeArguments, argument)
 	}
 	var getSiteRoundTrip func(first, second string) time.Duration
 	if len(size.RoundTrips) > 0 {
@@ -53,7 +54,7 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 	}
 	t.local, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: options.Binary, Directory: directory, NodeCount: size.Nodes, MachineCount: options.MachineCount, ShardCount: size.Shards,
-		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(archiveArguments, options.NodeArguments...),
+		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(nodeArguments, options.NodeArguments...),
 		Sites: size.Sites, GetSiteRoundTrip: getSiteRoundTrip,
 		RoundTrip: options.RoundTrip, EnableProfiling: options.ProfileDirectory != "", EnableSlowDisks: options.Workload.HasFault(workload.SlowDisk),
 		EnableProxies: options.Workload.HasFault(workload.IsolateNodes, workload.CutOutbound, workload.CutInbound, workload.LosePackets),
@@ -65,6 +66,17 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 		options.OnClusterStart(directory)
 	}
 	return t, t.connect(directory, t.local.Addresses())
+}
+
+// buildMemoryArguments returns the --memory-limit of a local node, if the workload needs more than the least default of a large machine.
+func buildMemoryArguments(options *Options) []string {
+	size := options.Workload.Cluster
+	limitMiB := int64(size.MemoryGiB * 1024 * float64(options.ReplicaCount) / float64(size.Nodes))
+	if limitMiB<<20 <= node.DefaultMemoryLimitBytes {
+		return nil
+	}
+	options.logf("Each node needs %d MiB for the online players", limitMiB)
+	return []string{fmt.Sprintf("--memory-limit=%dMiB", limitMiB)}
 }
 
 func loadCredentials(clusterDirectory, role string, addresses []string) (*client.Credentials, error) {
@@ -143,8 +155,8 @@ func (t *target) checkProcesses() error {
 func (t *target) readUsage(ctx context.Context) map[int]processUsage {
 	if t.local != nil && runtime.GOOS == "linux" {
 		var pids []int
-		for _, node := range t.local.Nodes() {
-			pids = append(pids, node.PID())
+		for _, process := range t.local.Nodes() {
+			pids = append(pids, process.PID())
 		}
 		return readUsageByPID(pids)
 	}

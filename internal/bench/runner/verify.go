@@ -42,7 +42,7 @@ func (r *run) verify(ctx context.Context, report *Report) error {
 func (r *run) checkRecords(ctx context.Context) (_ *checker.Report, err error) {
 	startTime := time.Now()
 	// Only on a local cluster is every transaction, apart from the import, known to be in the records.
-	options := checker.Options{Client: r.ledger, CompleteRecords: r.Remote == nil, NeverUpgraded: r.Remote == nil}
+	options := checker.Options{Client: r.ledger, CompleteRecords: r.Remote == nil, NeverUpgraded: r.Remote == nil, TemporaryDirectory: r.Directory}
 	if r.Remote != nil {
 		options.ClockError, options.OnPhase = r.Remote.ClockError, func(description string) { r.logf("Checker: %s", description) }
 	}

@@ -74,6 +74,9 @@ func (d *Distribution) findQuantile(fraction uint64) int64 {
 	return d.Min + int64(offset)
 }
 
+// GetMedian returns the value that half of the draws exceed.
+func (d *Distribution) GetMedian() int64 { return d.findQuantile(1 << 63) }
+
 // Draw returns a random value.
 func (d *Distribution) Draw(random *rand.Rand) int64 { return d.findQuantile(random.Uint64()) }
 

@@ -131,6 +131,7 @@ func (w *Workload) Scale(factor float64) {
 	scaleCount(&world.Corporations, 10)
 	w.ScaleStoredAccounts(factor)
 	w.Rate *= factor
+	w.Cluster.MemoryGiB *= factor
 	for _, stream := range w.Streams {
 		stream.Rate *= factor
 	}

@@ -64,6 +64,7 @@ func (w *Workload) Prepare() error {
 	checkRange(v, "retry.timeout", w.Retry.Timeout, time.Millisecond, time.Hour)
 	checkRange(v, "retry.min_backoff", w.Retry.MinBackoff, time.Millisecond, time.Hour)
 	checkRange(v, "retry.max_backoff", w.Retry.MaxBackoff, w.Retry.MinBackoff, time.Hour)
+	checkRange(v, "cluster.memory_gib", w.Cluster.MemoryGiB, 0, 1<<20)
 	v.checkSites(&w.Cluster)
 	v.checkWorld(&w.World)
 	v.checkActions(&w.Actions, w.World.Price.Min)

@@ -44,6 +44,8 @@ const (
 type Cluster struct {
 	Nodes  int `yaml:"nodes"`
 	Shards int `yaml:"shards"`
+	// MemoryGiB is what the nodes need together for each replica, or 0 if their default is enough.
+	MemoryGiB float64 `yaml:"memory_gib"`
 	// Sites lead in this order. The bots are in the first.
 	Sites []string `yaml:"sites"`
 	// RoundTrips has keys such as "near/far", and "near/near" for the links within a site.

@@ -98,6 +98,8 @@ type Stats struct {
 	PendingCount, PeerCount int
 	ResidentBytes           int64
 	DirtyBytes              int64
+	// LeasedEvictionCount counts the accounts that were evicted although they had a live lease.
+	LeasedEvictionCount uint64
 }
 
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
@@ -345,6 +347,7 @@ func (s *Server) publishStats(entryCount uint64) {
 		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
+		LeasedEvictionCount: s.shard.CountLeasedEvictions(),
 	}
 }
 

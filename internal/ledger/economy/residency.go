@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/base/memory/slab"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -37,6 +38,8 @@ type residency struct {
 	// was used since it was last examined goes to the back.
 	active    accountQueue
 	loadCount int
+	// leasedEvictionCount counts the evictions of accounts with a live lease.
+	leasedEvictionCount uint64
 }
 
 type accountQueue []slab.Address
@@ -113,6 +116,9 @@ func (e *Economy) needsEviction() bool {
 	return limitBytes > 0 && residentBytes > limitBytes && cleanBytes > residentBytes/32
 }
 
+// CountLeasedEvictions returns how many accounts with a live lease Trim has evicted. It grows if the online players do not fit.
+func (e *Economy) CountLeasedEvictions() uint64 { return e.residency.leasedEvictionCount }
+
 // SetMemoryLimit replaces Config.MemoryLimitBytes.
 func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = limitBytes }
 
@@ -170,6 +176,10 @@ func (e *Economy) endProbation(resident *accountState) {
 // examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
 func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
 	if !oldest.isReferenced && e.isEvictable(oldest) {
+		// The fence of a session that is in use is resident.
+		if holder := (sessionReference{e.fences.Get(hashtable.ID(oldest.session.Location)), oldest.session.Incarnation}); holder.getStatus(oldest.id) == sessionOpen {
+			e.residency.leasedEvictionCount++
+		}
 		e.evictAccount(oldest)
 		return 0
 	}

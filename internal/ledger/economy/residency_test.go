@@ -141,6 +141,9 @@ func TestAccountsWithALeaseAreEvictedLast(t *testing.T) {
 				leasedCount++
 			}
 		}
+		if count := s.CountLeasedEvictions(); count != uint64(pairCount-leasedCount) {
+			t.Errorf("%d evictions of accounts with a lease were counted, expected %d", count, pairCount-leasedCount)
+		}
 		return leasedCount
 	}
 	if leasedCount := trimTo(s.Usage().ResidentBytes * 95 / 100); leasedCount != pairCount {

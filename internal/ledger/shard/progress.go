@@ -15,3 +15,6 @@ func (s *Shard) GetProgress() Progress {
 	oldest, last := s.market.GetPayableSequences()
 	return Progress{SessionCount: len(s.sessions.table.byLocation), ExpiredSessionCount: s.sessions.expiredCount, OldestPayableSequence: oldest, LastSequence: last}
 }
+
+// CountLeasedEvictions returns how many accounts with a live lease this replica has evicted since it was opened.
+func (s *Shard) CountLeasedEvictions() uint64 { return s.economy.CountLeasedEvictions() }

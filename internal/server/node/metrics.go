@@ -73,6 +73,7 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addGauge("shard_sessions", "Sessions that are live or whose end is not confirmed by every shard. 0 on a follower.", float64(stats.SessionCount))
 		writer.addCounter("shard_sessions_expired_total", "Sessions that expired for lack of renewals while this replica led.", stats.ExpiredSessionCount)
 		writer.addGauge("shard_settlement_lag_seconds", "How long the oldest proceeds of a fill have awaited delivery under this leader. 0 on a follower.", stats.SettlementLag.Seconds())
+		writer.addCounter("shard_leased_accounts_evicted_total", "Accounts with a live lease that were evicted for lack of memory.", stats.LeasedEvictionCount)
 		writer.addGauge("shard_resident_bytes", "Memory of the resident accounts and books.", float64(stats.ResidentBytes))
 	}
 }

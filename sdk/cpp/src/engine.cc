@@ -118,8 +118,7 @@ void Engine::handle_batch_fields(Connection& source, Leader* leader, const std::
     if (batch->is_stopping()) router_.suspend_leader(*leader, now);
     return;
   }
-  if (const uint32_t timeout_ms = batch->min_failover_timeout_ms())
-    home_.set_min_timeout(std::chrono::milliseconds(timeout_ms));
+  if (const uint32_t timeout_ms = batch->min_failover_timeout_ms()) home_.set_min_timeout(std::chrono::milliseconds(timeout_ms));
   if (batch->is_stopping()) {
     source.node.is_stopping = true;
     home_.plan_move();
