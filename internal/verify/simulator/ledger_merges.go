@@ -67,8 +67,9 @@ func (l *ledgerSystem) reportFreeze(n *node, shard command.ShardID, index uint64
 	if agent := l.gateways[n.ID()].getAgent(); agent == nil || !agent.State().IsMerging(uint32(shard)) {
 		return
 	}
+	process := n.Process()
 	l.Schedule(0, func() {
-		if server := l.gateways[n.ID()].core.Servers()[shard]; server != nil && n.Process().IsAlive() && server.GetMergeProgress().FrozenIndex == index {
+		if server := l.gateways[n.ID()].core.Servers()[shard]; server != nil && process != nil && process.IsAlive() && server.GetMergeProgress().FrozenIndex == index {
 			l.observer.reportTrigger(triggerFreeze, n)
 		}
 	})
