@@ -65,6 +65,14 @@ before the test looked. It now counts connections, and catches them.
 
 One test was wrong at first. Its second node advised the first, so on two cores a client correctly moved back before the test had finished.
 
+## Contracts
+
+A contract's terms are stored in the ledger as the Go SDK's JSON, so a new format would have split the games that mix SDKs. Both SDKs write those bytes, and read what Go writes: any UTC offset, nanoseconds
+and years up to 9999. C++ saturates times beyond 2262, as a precondition does. C# keeps 100 ns, so a courier contract that it accepts can lose up to 99 ns of its deadline.
+Without exceptions, C++'s JSON library aborts on a field of the wrong type, so the decoder checks each type first. The suite stores malformed terms to check that.
+
+The suite does not run each contract through each SDK. It requires every step to equal the Go SDK's, whose steps are tested on a cluster, and requires the same builders to fail.
+
 ## Why the Go SDK is not a module of its own
 
 One module with both `api` and `client` under their import paths must be rooted at the repository, so the server would become the nested one. The alternative is three nested modules: `api`, `client` and `internal/base`.

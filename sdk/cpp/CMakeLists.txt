@@ -77,7 +77,7 @@ endif()
 
 if(MERIDIAN_BUILD_PROGRAMS)
   add_compile_options(${warning_options})
-  add_executable(meridian-driver conformance/driver.cc conformance/builders.cc)
+  add_executable(meridian-driver conformance/driver.cc conformance/builders.cc conformance/contracts.cc)
   target_link_libraries(meridian-driver PRIVATE Meridian::client OpenSSL::Crypto nlohmann_json::nlohmann_json)
   find_package(GTest REQUIRED)
   add_executable(meridian-client-test conformance/client_test.cc)

@@ -45,6 +45,7 @@ func TestCluster(t *testing.T) {
 			"handoff":          c.testHandoff,
 			"replaced session": c.testReplacedSession,
 			"regional markets": c.testRegionalMarkets,
+			"contracts":        c.testContracts,
 			"pages":            c.testPages,
 			"notifications":    c.testNotifications,
 		} {

@@ -127,6 +127,10 @@ func (d *goDriver) runCommand(ctx context.Context, command message, reply *messa
 		reply.IDs, err = d.listPages(ctx, command)
 	case "build_requests":
 		reply.Requests = buildRequests()
+	case "build_contract_offers":
+		reply.Requests = buildContractOffers()
+	case "build_contract_steps":
+		reply.Requests, err = buildContractSteps(ctx, d.ledger, command.Account, command.IDs[0])
 	default:
 		return fmt.Errorf("unknown command %s", command.Name)
 	}

@@ -15,6 +15,8 @@ package conformance
 //	list_items       Account, ItemType                              IDs of the items
 //	list_provenance  Request, a GetProvenance                       IDs of the transactions
 //	build_requests                                                  Requests
+//	build_contract_offers                                           Requests of the builders that succeed
+//	build_contract_steps  Account (an escrow), IDs (one contract)   the same for its later steps, once it has read it
 //	measure_cpu      Account, TickCount, CallCount                  CPUMicroseconds of the process, after that many ticks of 20 ms
 //	                                                                that each grant 1 to CallCount accounts from Account on
 //

@@ -7,21 +7,6 @@ using namespace meridian;
 
 namespace {
 
-constexpr std::uint64_t kLargeId = 0xBFFF'FFFF'FFFF'FFFF;
-
-TimeBound make_time(std::int64_t nanoseconds) {
-  return nanoseconds == 0 ? TimeBound() : TimeBound::value_type(std::chrono::nanoseconds(nanoseconds));
-}
-
-v1::Item make_item(std::uint64_t id, std::uint64_t version, std::int64_t quantity, std::uint64_t contents_version) {
-  v1::Item item;
-  item.set_id(id);
-  item.set_version(version);
-  item.set_quantity(quantity);
-  item.set_contents_version(contents_version);
-  return item;
-}
-
 v1::Request build_every_operation(Party actor, Party other) {
   Transaction all(actor, "all");
   all.add_party(other)

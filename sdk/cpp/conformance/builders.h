@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "meridian/client.h"
+#include "meridian/contracts.h"
 
 // A command, a reply or an event. internal/verify/conformance/protocol_test.go defines the fields.
 using Message = nlohmann::json;
@@ -30,5 +30,24 @@ Proto decode_proto(std::string text) {
   return message;
 }
 
-// Maps names to encoded requests.
+constexpr std::uint64_t kLargeId = 0xBFFF'FFFF'FFFF'FFFF;
+constexpr std::uint32_t kContractType = 902;
+
+inline meridian::TimeBound make_time(std::int64_t nanoseconds) {
+  return nanoseconds == 0 ? meridian::TimeBound() : meridian::TimeBound::value_type(std::chrono::nanoseconds(nanoseconds));
+}
+
+inline meridian::v1::Item make_item(std::uint64_t id, std::uint64_t version, std::int64_t quantity,
+                                    std::uint64_t contents_version) {
+  meridian::v1::Item item;
+  item.set_id(id);
+  item.set_version(version);
+  item.set_quantity(quantity);
+  item.set_contents_version(contents_version);
+  return item;
+}
+
+// These map names to encoded requests.
 Message build_requests();
+Message build_contract_offers();
+Message build_contract_steps(const meridian::Contract& open);

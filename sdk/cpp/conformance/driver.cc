@@ -67,6 +67,7 @@ class Driver {
     if (name == "open_session") return open_session(command, reply);
     if (name == "close_session") return session_->close(reply);
     if (name == "list_items" || name == "list_provenance") return list_pages(command, reply);
+    if (name == "build_contract_steps") return read_contract_steps(command, reply);
     Message result = Message::object();
     if (name == "connect") {
       result["error"] = connect_client(command.at("options"));
@@ -78,6 +79,8 @@ class Driver {
       result["address"] = client_->get_address();
     } else if (name == "build_requests") {
       result["requests"] = build_requests();
+    } else if (name == "build_contract_offers") {
+      result["requests"] = build_contract_offers();
     } else if (name == "measure_cpu") {
       result = measure_cpu(command);
     } else {
@@ -147,6 +150,14 @@ class Driver {
       session_ = std::move(session);
       reply(session_ ? Message{{"ids", result.response->session().unconfirmed_shards()}}
                      : Message{{"error", result.format_message()}});
+    });
+  }
+
+  SubmitStatus read_contract_steps(const Message& command, Reply reply) {
+    const Escrow escrow{command.at("account"), kContractType};
+    return read_contract(*client_, escrow, command.at("ids").at(0), [reply](const Result& result, std::optional<Contract> open) {
+      if (!result.is_committed()) return reply(Message{{"error", result.format_message()}});
+      reply(Message{{"requests", open ? build_contract_steps(*open) : Message::object()}});
     });
   }
 

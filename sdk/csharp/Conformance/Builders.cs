@@ -40,9 +40,9 @@ namespace Meridian.Conformance
 
         private static byte[] Encode(string text) => Encoding.UTF8.GetBytes(text);
 
-        private static DateTimeOffset MakeTime(long nanoseconds) => DateTimeOffset.FromUnixTimeSeconds(0).AddTicks(nanoseconds / 100).ToOffset(TimeSpan.FromHours(-5));
+        public static DateTimeOffset MakeTime(long nanoseconds) => DateTimeOffset.FromUnixTimeSeconds(0).AddTicks(nanoseconds / 100).ToOffset(TimeSpan.FromHours(-5));
 
-        private static V1.Item MakeItem(ulong id, ulong version, long quantity, ulong contentsVersion) =>
+        public static V1.Item MakeItem(ulong id, ulong version, long quantity, ulong contentsVersion) =>
             new() { Id = id, Version = version, Quantity = quantity, ContentsVersion = contentsVersion };
 
         private static V1.Request BuildKill(bool destroysRemainder) => Mechanics.MakeKill(Actor, new()

@@ -108,6 +108,10 @@ namespace Meridian.Conformance
                     await Client.ListProvenanceAsync(Line.Decode<V1.GetProvenance>(command.request), page => reply.ids.AddRange(page.Records.Select(record => record.TransactionId)));
                     break;
                 case "build_requests": reply.requests = Builders.BuildRequests().ToDictionary(entry => entry.Key, entry => Line.Encode(entry.Value)); break;
+                case "build_contract_offers": reply.requests = ContractBuilders.BuildOffers(); break;
+                case "build_contract_steps":
+                    reply.requests = ContractBuilders.BuildSteps(await Client.ReadContractAsync(new(command.account, ContractBuilders.ContractType), command.ids![0]));
+                    break;
                 case "measure_cpu": reply.cpu_microseconds = MeasureCpu(command); break;
                 default: throw new ArgumentException($"unknown command {command.name}");
             }

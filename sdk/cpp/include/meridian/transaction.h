@@ -32,6 +32,8 @@ struct LocationRange {
 class Transaction {
  public:
   Transaction(Party actor, std::string kind);
+  // An empty builder, as in an Expected with an error.
+  Transaction() = default;
 
   // Returns the request, and leaves the builder empty.
   v1::Request take_request() { return std::move(request_); }

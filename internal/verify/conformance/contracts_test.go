@@ -1,0 +1,83 @@
+package conformance
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/client/contract"
+)
+
+func expectSameSteps(t *testing.T, subject string, actual, expected builtSteps) {
+	t.Helper()
+	if actualNames, expectedNames := slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)); !slices.Equal(actualNames, expectedNames) {
+		t.Errorf("%s: the builders succeed for %v, expected %v", subject, actualNames, expectedNames)
+		return
+	}
+	for name := range expected {
+		if built, reference := decodeProto[meridianv1.Request](actual[name]), decodeProto[meridianv1.Request](expected[name]); !built.EqualVT(reference) {
+			t.Errorf("%s: %s is {%.3000v}, expected {%.3000v}", subject, name, built, reference)
+		}
+	}
+}
+
+func TestContractOffersAgreeWithThoseOfTheGoSDK(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		expectSameSteps(t, "offers", startDriver(t, tested).runCommand(message{Name: "build_contract_offers"}).Requests, buildContractOffers())
+	})
+}
+
+// storedContracts has attributes that the Go SDK writes or refuses, with the number of steps that can be built for each.
+var storedContracts = map[string]int{
+	`{"Kind":"exchange","Terms":{"Issuer":7,"Currency":1,"Price":9223372036854775807,"Reward":3,"ExpireTime":"2031-02-28T23:59:59.1234567-05:30",` +
+		`"Requested":[{"Type":10,"Quantity":11,"Attributes":null},{"Type":4294967295,"Quantity":13,"Attributes":"YT8/Pz4="}]}}`: 3,
+	`{"Kind":"exchange","Terms":{"Issuer":7,"Currency":0,"Price":0,"Reward":0}}`:                                                                5,
+	`{"Kind":"job","Terms":{"Owner":18446744073709551614,"Outputs":null,"FinishTime":"0001-01-01T00:00:00Z"}}`:                                  2,
+	`{"Kind":"job","Terms":{"Owner":7,"Outputs":[{"Type":1,"Quantity":2,"Attributes":""}],"FinishTime":"9999-12-31T23:59:59.999999999-08:00"}}`: 2,
+	`{"Kind":"job","Terms":{"Owner":7,"FinishTime":"1500-01-01T00:00:00+14:00"}}`:                                                               2,
+
+	``: 0, `[]`: 0, `{"Kind":"job"`: 0, "\xff": 0, `{"Kind":"auction","Terms":{}}`: 0, `{"Kind":1}`: 0, `{"Kind":"job","Terms":[]}`: 0,
+	`{"Kind":"job","Terms":{"Owner":-1}}`: 0, `{"Kind":"job","Terms":{"Owner":"7"}}`: 0, `{"Kind":"job","Terms":{"Owner":1.5}}`: 0,
+	`{"Kind":"job","Terms":{"Outputs":{}}}`: 0, `{"Kind":"job","Terms":{"Outputs":[{"Type":4294967296}]}}`: 0,
+	`{"Kind":"job","Terms":{"Outputs":[{"Attributes":"?"}]}}`: 0, `{"Kind":"job","Terms":{"FinishTime":"2031-02-30T00:00:00Z"}}`: 0,
+	`{"Kind":"courier","Terms":{"Shipment":1}}`: 0, `{"Kind":"courier","Terms":{"Deadline":1}}`: 0,
+}
+
+// testContracts has the SDK read contracts from the cluster, and compares its steps with those of the Go SDK.
+func (c *realCluster) testContracts(t *testing.T, tested sdk) {
+	d, escrow := c.connectDriver(t, tested, "service"), c.newAccount()
+	commit := func(transaction *client.Transaction, err error) []uint64 {
+		requireNoError(t, err)
+		return d.submitRequest(transaction.Request()).expectCommit().Action.CreatedItemIds
+	}
+	compareSteps := func(subject string, contractID uint64, expectedCount int) {
+		expected, err := buildContractSteps(t.Context(), c.service, escrow.Account, contractID)
+		if err != nil || len(expected) != expectedCount {
+			t.Fatalf("%s: the Go SDK builds %d steps with error %v, expected %d", subject, len(expected), err, expectedCount)
+		}
+		expectSameSteps(t, subject, d.runCommand(message{Name: "build_contract_steps", Account: escrow.Account, IDs: []uint64{contractID}}).Requests, expected)
+	}
+	for attributes, stepCount := range storedContracts {
+		mint := client.NewLoot(escrow, makeStack(contractType, 1, attributes))
+		mint.MintItem(makeStack(1, 2, ""), makeDestination(escrow.Account, mint.ReferToCreatedItem())).MintItem(makeStack(1, 1, attributes), makeDestination(escrow.Account, 0))
+		ids := commit(mint, nil)
+		if compareSteps(attributes, ids[0], stepCount); stepCount > 0 {
+			compareSteps("an item of another type", ids[2], 0)
+		}
+	}
+	compareSteps("a missing item", 1, 0)
+
+	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}
+	ids := commit(client.NewLoot(issuer, makeStack(1, 2, ""), makeStack(3, 4, "")).MintMoney(issuer.Account, 1, 2).MintMoney(taker.Account, 1, 3), nil)
+	terms := contract.Courier{Recipient: 9, Currency: 1, Reward: 2, Collateral: 3, Deadline: time.Now().Add(time.Hour).UTC().Truncate(time.Microsecond), PackageType: 4}
+	shared := contract.Escrow{Account: escrow.Account, ContractType: contractType}
+	contractID := commit(contract.NewCourierOffer(issuer, shared, terms, &meridianv1.Item{Id: ids[0]}, &meridianv1.Item{Id: ids[1]}))[0]
+	compareSteps("an offered courier contract", contractID, 3)
+	open, err := contract.Read[contract.Courier](t.Context(), c.service, shared, contractID)
+	requireNoError(t, err)
+	commit(contract.NewCourierAcceptance(taker, open, 0))
+	compareSteps("an accepted courier contract", contractID, 3)
+}

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "meridian/contracts.h"
+
+namespace meridian::internal {
+
+// Returns "exchange", "courier" or "job".
+const char* get_contract_kind(const Terms& terms);
+
+// Returns the attributes of a contract: the JSON that the Go SDK writes. Contract::get_terms reverses it.
+std::string encode_terms(const Terms& terms);
+
+}  // namespace meridian::internal
