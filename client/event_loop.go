@@ -16,15 +16,17 @@ type EventLoop struct {
 	loop *eventloop.Loop
 	// completions is scratch space of the loop's goroutine.
 	completions []completion
-	// dialPermits has an element for each dial that has started within dialPermitTime.
+	// dialPermits has an element for each dial that has started recently.
 	dialPermits chan struct{}
 }
 
 // The clients of a loop start dialBurstCount dials in each dialPermitTime for each processor. A handshake takes about half a
 // millisecond of CPU, so thousands of them at once would starve the loop, and its other clients would then dial too.
+// The duration of the loop's backlog is added to that time, up to maxDialPermitTime.
 const (
-	dialBurstCount = 8
-	dialPermitTime = 8 * time.Millisecond
+	dialBurstCount    = 8
+	dialPermitTime    = 8 * time.Millisecond
+	maxDialPermitTime = 25 * dialPermitTime
 )
 
 // NewEventLoop starts a loop. On a system other than Linux it returns errors.ErrUnsupported.
@@ -47,7 +49,7 @@ func (l *EventLoop) waitForDialPermit(ctx context.Context) error {
 	}
 	select {
 	case l.dialPermits <- struct{}{}:
-		time.AfterFunc(dialPermitTime, func() { <-l.dialPermits })
+		time.AfterFunc(min(dialPermitTime+l.loop.GetBacklogDuration(), maxDialPermitTime), func() { <-l.dialPermits })
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

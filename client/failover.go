@@ -86,8 +86,8 @@ func (c *Client) isCredentialError(err error) bool {
 }
 
 // tryNextNode moves the client to the next node that answers, unless its link is younger than minLinkAge.
-// During a large transfer it moves only the renewal link.
-func (c *Client) tryNextNode(minLinkAge time.Duration) {
+// During a large transfer it moves only the renewal link. The end of ctx abandons a move whose dial has not finished.
+func (c *Client) tryNextNode(ctx context.Context, minLinkAge time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.link == nil || c.cancelDial != nil || c.isProbing || c.getElapsedTime()-max(c.linkTime, c.renewalLinkTime) < minLinkAge {
@@ -98,20 +98,20 @@ func (c *Client) tryNextNode(minLinkAge time.Duration) {
 		if c.renewalNode.link != nil {
 			address = c.renewalNode.address
 		}
-		c.startProbe(append(c.book.listAfter(address), address), c.replaceRenewalLink)
+		c.startProbe(ctx, append(c.book.listAfter(address), address), c.replaceRenewalLink)
 	} else if c.book.hasSeveral() {
-		c.startProbe(c.book.listAfter(address), c.replaceLink)
+		c.startProbe(ctx, c.book.listAfter(address), c.replaceLink)
 	}
 }
 
-func (c *Client) startProbe(addresses []string, installLink func(*link)) {
+func (c *Client) startProbe(ctx context.Context, addresses []string, installLink func(*link)) {
 	c.isProbing = true
-	go c.probeAddresses(addresses, installLink)
+	go c.probeAddresses(ctx, addresses, installLink)
 }
 
 // probeAddresses passes a new link to installLink. It requires an answer to a ping, which a node gives only once it has caught up.
-func (c *Client) probeAddresses(addresses []string, installLink func(*link)) {
-	dialed, err := c.dialAnyAddress(c.lifetime, addresses, outageDialStagger)
+func (c *Client) probeAddresses(ctx context.Context, addresses []string, installLink func(*link)) {
+	dialed, err := c.dialAnyAddress(ctx, addresses, outageDialStagger)
 	if err == nil {
 		err = dialed.exchangePing(c.getProbeTimeout())
 	}

@@ -63,6 +63,9 @@ type Session struct {
 
 	// failedRenewalCount counts the consecutive renewals without a result. Only their handler uses it.
 	failedRenewalCount uint
+	// outage lasts from the first of those renewals until one succeeds, and is otherwise nil.
+	outage    context.Context
+	endOutage context.CancelFunc
 	// unknownCheckouts is keyed by account.
 	unknownCheckouts unknownRequests
 	// isRenewalRefused is set before OnRevoked gets ErrRenewalRefused.
@@ -255,12 +258,18 @@ func (s *Session) handleRenewal(result Result) {
 	case result.Outcome == OutcomeUnknown && s.Err() == nil:
 		// A node that reaches other shards, but not this session's, is never suspected. The shard may also have no
 		// majority, so the intervals between changes of the node double.
-		if s.failedRenewalCount++; bits.OnesCount(s.failedRenewalCount) == 1 {
-			s.client.tryNextNode(s.options.Timeout / renewalsPerTimeout / 2)
+		if s.failedRenewalCount++; s.outage == nil {
+			s.outage, s.endOutage = context.WithCancel(s.client.lifetime)
+		}
+		if bits.OnesCount(s.failedRenewalCount) == 1 {
+			s.client.tryNextNode(s.outage, s.options.Timeout/renewalsPerTimeout/2)
 		}
 		s.renewSession()
 	default:
-		s.failedRenewalCount = 0
+		if s.outage != nil {
+			s.endOutage() // In a slow cluster, the dials of thousands of clients may still be waiting.
+		}
+		s.failedRenewalCount, s.outage = 0, nil
 		s.scheduleRenewal()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
@@ -34,6 +35,8 @@ type Loop struct {
 	pollInterval time.Duration
 	afterReads   func()
 	startTime    time.Duration
+	// backlogTime is the start of the first of the consecutive cycles that left input unread, or 0.
+	backlogTime atomic.Int64
 
 	mutex           sync.Mutex
 	tasks           []func()
@@ -100,6 +103,14 @@ func (l *Loop) Close() {
 	l.wakeBy(0)
 }
 
+// GetBacklogDuration returns for how long every cycle has left input unread, which shows a lack of CPU. It is safe for concurrent use.
+func (l *Loop) GetBacklogDuration() time.Duration {
+	if backlogTime := l.backlogTime.Load(); backlogTime != 0 {
+		return l.getElapsedTime() - time.Duration(backlogTime)
+	}
+	return 0
+}
+
 // postTask runs task in the next cycle. It returns false, and drops task, if the loop is closed.
 func (l *Loop) postTask(task func()) bool {
 	l.mutex.Lock()
@@ -139,8 +150,14 @@ func (l *Loop) runCycles() {
 		l.activity.advanceWindow(cycleStartTime)
 		l.handleEvents()
 		nextWriteTime := l.runDueWrites()
+		hasBacklog := len(l.events) == maxEventCount
+		if hasBacklog {
+			l.backlogTime.CompareAndSwap(0, int64(cycleStartTime))
+		} else {
+			l.backlogTime.Store(0)
+		}
 		switch {
-		case len(l.events) == maxEventCount:
+		case hasBacklog:
 			runtime.Gosched()
 		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
