@@ -185,7 +185,7 @@ func (d *baseDownload) downloadShard(ctx context.Context, shard *meridianv1.Shar
 	}
 	for _, file := range shard.Files {
 		if source := d.deferredSources[file]; source != nil {
-			if err := cmp.Or(ctx.Err(), d.writePlaceholder(file, source, directory)); err != nil {
+			if err := cmp.Or(ctx.Err(), d.deferFile(file, source, directory)); err != nil {
 				return err
 			}
 		}
@@ -193,10 +193,7 @@ func (d *baseDownload) downloadShard(ctx context.Context, shard *meridianv1.Shar
 	return verifyChecksums(d.base.manifest, directory)
 }
 
-func (d *baseDownload) writePlaceholder(file *meridianv1.BackupFile, source *deferred.Source, directory string) error {
-	if !filepath.IsLocal(file.Path) {
-		return fmt.Errorf("file path %q leaves its directory", file.Path)
-	}
+func (d *baseDownload) deferFile(file *meridianv1.BackupFile, source *deferred.Source, directory string) error {
 	if file.ArchiveObject != "" {
 		// The listing has shown that the parts exist.
 		if _, err := (repository{d.Archive}).readRange(file.ArchiveObject, file.SizeBytes-1, 1); err != nil {
@@ -207,8 +204,7 @@ func (d *baseDownload) writePlaceholder(file *meridianv1.BackupFile, source *def
 	if err != nil {
 		return err
 	}
-	fullPath := filepath.Join(directory, file.Path)
-	return errors.Join(os.MkdirAll(filepath.Dir(fullPath), 0o700), deferred.WritePlaceholder(fullPath, encoded))
+	return writePlaceholder(directory, file.Path, encoded)
 }
 
 // readShard passes each file of shard that is not deferred to consume, in one or more parts, and verifies it afterwards.

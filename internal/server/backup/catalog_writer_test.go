@@ -49,7 +49,7 @@ func TestInterruptedStandbyLeavesTheWriterItsEpoch(t *testing.T) {
 // The first command is paused in one of its calls, for long enough that the second deletes that version of the catalog.
 func TestPausedWriterDamagesNothing(t *testing.T) {
 	for pausedNumber := range int32(90) {
-		runSimulation(t, func(s *simulation) {
+		runHistorySimulation(t, func(s *simulation) {
 			const pauseDuration = 5 * checkInterval
 			s.options.BaseInterval, s.options.Retention = settleTime, 2*settleTime
 			s.requireNoError(s.runCommand(4 * settleTime).stop())
@@ -75,6 +75,7 @@ func TestPausedWriterDamagesNothing(t *testing.T) {
 			s.stopAndRestore(first)
 			s.stopAndRestore(second)
 			s.assertOneChain()
+			s.assertVerifiedBasesAreIntact()
 		})
 	}
 }

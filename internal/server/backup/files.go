@@ -86,12 +86,18 @@ func (w *fileSetWriter) writePart(path string, data []byte) error {
 	return err
 }
 
-func (w *fileSetWriter) startFile(path string) error {
+// createParentDirectory returns the full path of the file at the relative path below directory.
+func createParentDirectory(directory, path string) (fullPath string, _ error) {
 	if !filepath.IsLocal(path) {
-		return fmt.Errorf("file path %q leaves its directory", path)
+		return "", fmt.Errorf("file path %q leaves its directory", path)
 	}
-	fullPath := filepath.Join(w.directory, path)
-	if err := errors.Join(w.finishFile(), wal.CreateDirectory(vfs.Default, filepath.Dir(fullPath))); err != nil {
+	fullPath = filepath.Join(directory, path)
+	return fullPath, wal.CreateDirectory(vfs.Default, filepath.Dir(fullPath))
+}
+
+func (w *fileSetWriter) startFile(path string) error {
+	fullPath, err := createParentDirectory(w.directory, path)
+	if err := errors.Join(w.finishFile(), err); err != nil {
 		return err
 	}
 	file, err := w.output.Create(fullPath, vfs.WriteCategoryUnspecified)

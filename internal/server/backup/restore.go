@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/deferred"
 	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 // Verify checks the size and the digest of every file, and its own checksums unless the nodes have.
@@ -68,15 +68,7 @@ func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard comman
 		if !bytes.Equal(opened.digest, source.ManifestSha256) || index < 0 {
 			return fmt.Errorf("%s holds another backup than the one given to `meridian restore`", source.Directory)
 		}
-		output := fileSetWriter{output: vfs.Default, directory: outputDirectory}
-		defer output.abandonFile()
-		if err := opened.readShard(opened.Manifest.Shards[index], output.writePart); err != nil {
-			return err
-		}
-		if err := output.finishFile(); err != nil {
-			return err
-		}
-		return expandPlaceholders(files, opened.Manifest.Shards[index], outputDirectory)
+		return opened.copyShard(files, opened.Manifest.Shards[index], outputDirectory)
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard %d, whose backup must be at the same path on every initial node: %w", shard, err)
@@ -84,21 +76,31 @@ func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard comman
 	return nil
 }
 
-// expandPlaceholders gives the deferred files of shard, which are in directory, their holes. It checks that files can read each of their locations.
-func expandPlaceholders(files vfs.FS, shard *meridianv1.ShardBackup, directory string) error {
+// copyShard writes the files of shard to directory, each deferred one as a placeholder. It checks that files can read their locations.
+func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, directory string) error {
+	output := fileSetWriter{output: vfs.Default, directory: directory}
+	defer output.abandonFile()
 	isReadable := map[string]bool{}
 	for _, listed := range shard.Files {
+		single := &meridianv1.ShardBackup{Cut: shard.Cut, Files: []*meridianv1.BackupFile{listed}}
 		if listed.DeferredLocation == "" {
+			if err := b.readShard(single, output.writePart); err != nil {
+				return err
+			}
 			continue
 		}
-		path := filepath.Join(directory, listed.Path)
-		encoded, err := os.ReadFile(path)
+		var encoded []byte
+		err := b.readShard(single, func(_ string, data []byte) error {
+			encoded = append(encoded, data...)
+			return nil
+		})
 		if err == nil {
-			err = deferred.WritePlaceholder(path, encoded)
+			err = writePlaceholder(directory, listed.Path, encoded)
 		}
 		if err != nil {
 			return err
 		}
+		path := filepath.Join(directory, listed.Path)
 		// The placeholder of a small run has all of it.
 		if !isReadable[listed.DeferredLocation] {
 			if err := readFirstByte(files, path); err != nil {
@@ -107,7 +109,19 @@ func expandPlaceholders(files vfs.FS, shard *meridianv1.ShardBackup, directory s
 			isReadable[listed.DeferredLocation] = !deferred.IsRun(path)
 		}
 	}
-	return nil
+	return output.finishFile()
+}
+
+// writePlaceholder durably writes encoded, a result of deferred.EncodePlaceholder, to the relative path below directory.
+func writePlaceholder(directory, path string, encoded []byte) error {
+	fullPath, err := createParentDirectory(directory, path)
+	if err == nil {
+		err = deferred.WritePlaceholder(fullPath, encoded)
+	}
+	if err != nil {
+		return err
+	}
+	return wal.SyncDirectory(vfs.Default, filepath.Dir(fullPath))
 }
 
 func readFirstByte(files vfs.FS, path string) error {

@@ -177,6 +177,11 @@ type fakeSource struct {
 	releasedIndex atomic.Uint64
 	// recordedTime is the metric of the last backup, in Unix nanoseconds.
 	recordedTime atomic.Int64
+	// historyStartTime, unless it is zero, gives the shard the files of listHistoryFiles. sentBytes counts what it has transferred of those.
+	historyStartTime time.Time
+	sentBytes        atomic.Int64
+	// isRollbackPossible selects the format of cluster version 5.
+	isRollbackPossible atomic.Bool
 }
 
 // longBaseInterval outlasts every test.
@@ -196,6 +201,9 @@ func (s *fakeSource) readIncrement(_ context.Context, end chainEnd) (*meridianv1
 	cut := getPresentCut()
 	log := &meridianv1.ShardLog{Shard: 1, AfterIndex: cut.Index - 1, LastIndex: cut.Index}
 	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: s.ClusterID, Logs: []*meridianv1.ShardLog{log}}
+	if s.isRollbackPossible.Load() {
+		increment.FormatVersion = catalogFormatVersion
+	}
 	if end == nil {
 		return increment, nil
 	}
@@ -208,7 +216,10 @@ func (s *fakeSource) readIncrement(_ context.Context, end chainEnd) (*meridianv1
 
 func (s *fakeSource) copyBase(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	shard, writer := &meridianv1.ShardBackup{Cut: getPresentCut()}, output.newWriter(1)
-	err := writer.writePart("rows/table", fmt.Appendf(nil, "the rows at index %d", shard.Cut.Index))
+	err := s.sendHistory(writer, output.listsFiles)
+	if err == nil {
+		err = writer.writePart("rows/table", fmt.Appendf(nil, "the rows at index %d", shard.Cut.Index))
+	}
 	if err == nil {
 		shard.Files, err = writer.finish()
 	}
@@ -241,6 +252,14 @@ func runSimulation(t *testing.T, run func(s *simulation)) {
 		// The timer of each command's stopTimeout ends within the bubble.
 		t.Cleanup(func() { time.Sleep(2 * stopTimeout) })
 		run(&simulation{t, newMemoryStore(), &fakeSource{ClusterIdentity: ClusterIdentity{"own", "first"}}, FollowOptions{BaseInterval: longBaseInterval}})
+	})
+}
+
+// runHistorySimulation is runSimulation with a cluster whose bases share parts.
+func runHistorySimulation(t *testing.T, run func(s *simulation)) {
+	runSimulation(t, func(s *simulation) {
+		s.cluster.historyStartTime = time.Now().Add(-time.Minute)
+		run(s)
 	})
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -267,11 +268,13 @@ func TestGapCancelsTheBaseAndStartsANewChain(t *testing.T) {
 	})
 }
 
+var faultSeedCount = flag.Uint64("fault-seeds", 40, "number of seeds of TestSuccessMeansRestorableUnderRandomFaults")
+
 // Whatever the store does, a command that succeeds leaves a location that restores all earlier entries.
 func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range *faultSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runSimulation(t, func(s *simulation) {
+			runHistorySimulation(t, func(s *simulation) {
 				var mutex sync.Mutex
 				var isHealed atomic.Bool
 				source := rand.New(rand.NewPCG(seed, 0))
@@ -309,6 +312,7 @@ func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
 				_, err := s.restoreTo(s.memoryStore, retainedTime, retainedTime)
 				s.requireNoError(err)
 				s.assertOneChain()
+				s.assertVerifiedBasesAreIntact()
 			})
 		})
 	}

@@ -16,6 +16,9 @@ func (p *process) startDeferredFS(base vfs.FS) *deferred.FS {
 	p.files = deferred.NewFS(ctx, base, func(location string) (deferred.ObjectReader, error) { return archive.OpenStore(ctx, location) })
 	// The data of a sandbox is deleted when it stops.
 	if !p.config.isSandbox {
+		if p.identity.Topology.GetSettings().GetRestore() != nil {
+			p.files.FindPlaceholders(p.config.DataDirectory)
+		}
 		go p.files.FetchFiles(p.config.DataDirectory, p.logger)
 	}
 	return p.files

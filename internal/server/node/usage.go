@@ -15,7 +15,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	usage.OutdatedCredentials = p.verifier.ListOutdatedCredentials(maxListedCredentialCount)
-	usage.ArchiveError, usage.DeferredHistoryBytes = p.archiver.GetLastError(), uint64(p.files.GetRemainingBytes())
+	usage.ArchiveError = p.archiver.GetLastError()
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
 		for shardID, server := range served.core.Servers() {
@@ -54,6 +54,8 @@ func (p *process) newReportExtender() func(*meridianv1.NodeReport) {
 	return func(report *meridianv1.NodeReport) {
 		meter.measureLoad(report)
 		report.Usage.AuthorityStep = p.authorityStore.storedStep.Load()
+		// A status that lacked it would let the operator delete the backup.
+		report.Usage.DeferredHistoryBytes = uint64(p.files.GetRemainingBytes())
 	}
 }
 

@@ -24,26 +24,40 @@ const (
 	fetchBytesPerSecond  = 16 << 20
 	// passInterval is the pause after a pass over the directory, and failureInterval that after one with an error.
 	passInterval    = 5 * retryInterval
-	failureInterval = 10 * passInterval
+	failureInterval = 5 * passInterval
 )
 
-// GetRemainingBytes returns the size of the placeholders that FetchFiles has found and not filled.
-func (f *FS) GetRemainingBytes() int64 { return f.remainingBytes.Load() }
+// GetRemainingBytes returns the size of the known placeholders. Once it has been above 0, it is 0 only when none is left.
+func (f *FS) GetRemainingBytes() int64 {
+	if f.isFetching.Load() {
+		return max(1, f.remainingBytes.Load())
+	}
+	return 0
+}
+
+// FindPlaceholders makes GetRemainingBytes valid before FetchFiles has run.
+func (f *FS) FindPlaceholders(directory string) {
+	// FetchFiles reports the error.
+	placeholders, _ := listPlaceholders(directory)
+	f.remainingBytes.Store(sumBytes(placeholders))
+	f.isFetching.Store(len(placeholders) > 0)
+}
 
 // FetchFiles fills the placeholders below directory until the context of f ends. It looks for them at its start, and
 // whenever one has been opened.
 func (f *FS) FetchFiles(directory string, logger *slog.Logger) {
 	// A pass can miss the files of a directory that is being renamed, so it takes two in a row to show that there are none.
 	const requiredEmptyPassCount = 2
-	for emptyPassCount, isFetching := 0, false; ; {
+	for emptyPassCount := 0; ; {
 		placeholders, err := listPlaceholders(directory)
 		if emptyPassCount++; len(placeholders) > 0 || err != nil {
 			emptyPassCount = 0
 		}
 		if len(placeholders) > 0 {
 			f.remainingBytes.Store(sumBytes(placeholders))
+			f.isFetching.Store(true)
 			logger.Info("fetching the old history of the restored backup", "bytes", f.GetRemainingBytes(), "location", placeholders[0].Location)
-			isFetching, err = true, errors.Join(err, f.fetchPlaceholders(placeholders))
+			err = errors.Join(err, f.fetchPlaceholders(placeholders))
 		}
 		delay := passInterval
 		if err != nil && f.ctx.Err() == nil {
@@ -51,12 +65,12 @@ func (f *FS) FetchFiles(directory string, logger *slog.Logger) {
 			delay = failureInterval
 		}
 		if emptyPassCount >= requiredEmptyPassCount {
-			if f.remainingBytes.Store(0); isFetching {
+			if f.isFetching.Swap(false) {
 				logger.Info("this node has all history of the restored backup")
 			}
 			select {
 			case <-f.placeholderSeen:
-				emptyPassCount, isFetching = 0, false
+				emptyPassCount = 0
 			case <-f.ctx.Done():
 				return
 			}
@@ -68,6 +82,7 @@ func (f *FS) FetchFiles(directory string, logger *slog.Logger) {
 
 type placeholder struct {
 	path string
+	info fs.FileInfo
 	*Source
 }
 
@@ -78,17 +93,20 @@ func sumBytes(placeholders []placeholder) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// listPlaceholders returns one path for each content, so that no two fetches write to one file. The indexes come first, since
+// listPlaceholders returns one of the links of each, so that no two fetches write to one file. The indexes come first, since
 // every query of old history needs them, and then the newest segments.
 func listPlaceholders(directory string) ([]placeholder, error) {
-	placeholdersByDigest := map[string]placeholder{}
+	placeholdersByDigest := map[string][]placeholder{}
 	var firstError error
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			var source *Source
-			if source, _, err = ReadPlaceholder(path); source != nil {
-				placeholdersByDigest[source.SHA256] = placeholder{path, source}
+		found := placeholder{path: path}
+		if err == nil && MayDefer(path) {
+			if found.info, err = entry.Info(); err == nil && found.info.Size()%2 != 0 {
+				found.Source, _, err = ReadPlaceholder(path)
 			}
+		}
+		if found.Source != nil && !slices.ContainsFunc(placeholdersByDigest[found.SHA256], func(other placeholder) bool { return os.SameFile(other.info, found.info) }) {
+			placeholdersByDigest[found.SHA256] = append(placeholdersByDigest[found.SHA256], found)
 		}
 		// The node's user may not be able to read lost+found.
 		if !errors.Is(err, fs.ErrNotExist) && (MayDefer(path) || !errors.Is(err, fs.ErrPermission)) {
@@ -96,7 +114,8 @@ func listPlaceholders(directory string) ([]placeholder, error) {
 		}
 		return nil
 	})
-	return slices.SortedFunc(maps.Values(placeholdersByDigest), func(left, right placeholder) int {
+	placeholders := slices.Concat(slices.Collect(maps.Values(placeholdersByDigest))...)
+	return slices.SortedFunc(slices.Values(placeholders), func(left, right placeholder) int {
 		return cmp.Or(cmp.Compare(filepath.Ext(left.path), filepath.Ext(right.path)), cmp.Compare(filepath.Base(right.path), filepath.Base(left.path)))
 	}), firstError
 }

@@ -31,6 +31,7 @@ type FS struct {
 	// placeholderSeen wakes FetchFiles.
 	placeholderSeen chan struct{}
 	remainingBytes  atomic.Int64
+	isFetching      atomic.Bool
 }
 
 // NewFS wraps base, which must be the operating system's. Reads of sources end with ctx.
@@ -54,6 +55,7 @@ func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	} else if source == nil {
 		return file, nil
 	}
+	f.isFetching.Store(true)
 	select {
 	case f.placeholderSeen <- struct{}{}:
 	default:
