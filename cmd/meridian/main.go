@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand(), newSandboxCommand()}},
 		{"Operations:", []*cobra.Command{
 			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newPlacementCommand(), newSplitCommand(),
+			newMergeCommand(),
 			newFinalizeUpgradeCommand(), newAuthorityCommand(),
 		}},
 		{"Data:", []*cobra.Command{

@@ -22,17 +22,17 @@ func newPlacementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "placement",
 		Short: "Pause or resume moves, order the leading sites, or change the replica count",
-		Long:  "The cluster moves leaders and replicas, and splits shards, by their measured load. `meridian status` explains each change.",
+		Long:  "The cluster moves leaders and replicas, and splits and merges shards, by their measured load. `meridian status` explains each change.",
 		Args:  cobra.NoArgs,
 	}
 	var splitsOnly bool
-	pause := newPolicyCommand("pause", "Stop automatic splits, and all moves that no failure, drain or replica count requires", cobra.NoArgs,
+	pause := newPolicyCommand("pause", "Stop automatic splits and merges, and all moves that no failure, drain or replica count requires", cobra.NoArgs,
 		func(policy *meridianv1.PlacementPolicy, _ []string) error {
 			policy.Paused, policy.SplitsPaused = !splitsOnly, splitsOnly
 			return nil
 		})
-	pause.Flags().BoolVar(&splitsOnly, "splits-only", false, "stop only automatic splits")
-	resume := newPolicyCommand("resume", "Move and split by load again", cobra.NoArgs, func(policy *meridianv1.PlacementPolicy, _ []string) error {
+	pause.Flags().BoolVar(&splitsOnly, "splits-only", false, "stop only automatic splits and merges")
+	resume := newPolicyCommand("resume", "Move, split and merge by load again", cobra.NoArgs, func(policy *meridianv1.PlacementPolicy, _ []string) error {
 		policy.Paused, policy.SplitsPaused = false, false
 		return nil
 	})
@@ -59,7 +59,16 @@ func newPlacementCommand() *cobra.Command {
 			policy.SplitCommandRate = uint32(rate)
 			return nil
 		})
-	command.AddCommand(pause, resume, leaderSites, replicas, splitRate)
+	mergeAfter := newPolicyCommand("merge-after DURATION", "Undo an automatic split once both shards have been cold for this long (default 25h)", cobra.ExactArgs(1),
+		func(policy *meridianv1.PlacementPolicy, arguments []string) error {
+			delay, err := time.ParseDuration(arguments[0])
+			if err != nil || delay < time.Second {
+				return fmt.Errorf("merge delay %q: expected a duration of at least 1s, such as 30m or 25h", arguments[0])
+			}
+			policy.MergeDelayMs = uint64(delay.Milliseconds())
+			return nil
+		})
+	command.AddCommand(pause, resume, leaderSites, replicas, splitRate, mergeAfter)
 	return command
 }
 
@@ -104,6 +113,9 @@ func describePolicy(status *meridianv1.ClusterStatus) string {
 	if rate := policy.GetSplitCommandRate(); rate > 0 {
 		description += fmt.Sprintf(" A shard splits from %d commands a second on.", rate)
 	}
+	if delayMs := policy.GetMergeDelayMs(); delayMs > 0 {
+		description += fmt.Sprintf(" An automatic split is undone once both shards have been cold for %v.", time.Duration(delayMs)*time.Millisecond)
+	}
 	return description
 }
 
@@ -121,7 +133,7 @@ func printPlacementChanges(table io.Writer, status *meridianv1.ClusterStatus) {
 		if group == status.TopologyGroup {
 			name = "topology"
 		}
-		if hasReachedPlacement(group) && (group == status.TopologyGroup || group.Leader == group.Placement[0]) {
+		if hasReachedPlacement(group) && group.MergesWith == 0 && (group == status.TopologyGroup || group.Leader == group.Placement[0]) {
 			if finishedCount++; finishedCount > printedChangeCount {
 				continue
 			}

@@ -18,7 +18,7 @@ func newSplitCommand() *cobra.Command {
 		Short: "Split shards while they serve",
 		Long: "Move the upper half of a shard's slots to a new shard on the same nodes. The cluster then spreads\n" +
 			"the replicas over its nodes by itself. It also splits busy shards by itself, so use this only to prepare\n" +
-			"for a load that has not begun. Shards cannot be merged.",
+			"for a load that has not begun. `meridian merge` undoes it.",
 		Example: "  meridian split --shard 2\n  meridian split --to 24",
 		Args:    cobra.NoArgs,
 	}
@@ -44,9 +44,9 @@ func splitShards(command *cobra.Command, flags *connectionFlags, shardID uint32,
 		return err
 	}
 	if shardID != 0 {
-		index := slices.IndexFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool { return shard.Id == shardID })
-		if index < 0 {
-			return fmt.Errorf("--shard %d: expected 1 to %d", shardID, len(status.Shards))
+		index, err := findShardIndex(status, shardID)
+		if err != nil {
+			return err
 		}
 		return splitShard(command, flags, status.Shards[index])
 	}
@@ -64,6 +64,20 @@ func splitShards(command *cobra.Command, flags *connectionFlags, shardID uint32,
 		}
 	}
 	return nil
+}
+
+// findShardIndex returns the index in status.Shards of the value of --shard.
+func findShardIndex(status *meridianv1.ClusterStatus, shardID uint32) (int, error) {
+	var ids []uint32
+	for index, shard := range status.Shards {
+		if ids = append(ids, shard.Id); shard.Id == shardID {
+			return index, nil
+		}
+	}
+	if slices.Sort(ids); int(ids[len(ids)-1]) == len(ids) {
+		return 0, fmt.Errorf("--shard %d: expected 1 to %d", shardID, len(ids))
+	}
+	return 0, fmt.Errorf("--shard %d: expected one of %v", shardID, ids)
 }
 
 // rankForSplit is greater for a shard with more slots and, among about equal ones, for one that is not moving.

@@ -1253,8 +1253,6 @@ type ClusterStatus struct {
 	// The cluster version that every node's binary must support. It exceeds active_version while an upgrade is finalized.
 	RequiredVersion uint32           `protobuf:"varint,31,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	Policy          *PlacementPolicy `protobuf:"bytes,70,opt,name=policy,proto3" json:"policy,omitempty"`
-	// Grows with each split and merge. It is 0 from a node of an earlier release than cluster version 6.
-	SlotMapVersion uint64 `protobuf:"varint,71,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
 	// The shards that were merged into others, by ID.
 	RetiredShards []*RetiredShard `protobuf:"bytes,72,rep,name=retired_shards,json=retiredShards,proto3" json:"retired_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1408,13 +1406,6 @@ func (x *ClusterStatus) GetPolicy() *PlacementPolicy {
 		return x.Policy
 	}
 	return nil
-}
-
-func (x *ClusterStatus) GetSlotMapVersion() uint64 {
-	if x != nil {
-		return x.SlotMapVersion
-	}
-	return 0
 }
 
 func (x *ClusterStatus) GetRetiredShards() []*RetiredShard {
@@ -1912,7 +1903,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\x06\n" +
+	"\x10GetStatusRequest\"\x83\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1932,8 +1923,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\fformation_id\x18\x14 \x01(\tR\vformationId\x12%\n" +
 	"\x0eactive_version\x18\x1e \x01(\rR\ractiveVersion\x12)\n" +
 	"\x10required_version\x18\x1f \x01(\rR\x0frequiredVersion\x124\n" +
-	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x12(\n" +
-	"\x10slot_map_version\x18G \x01(\x04R\x0eslotMapVersion\x12@\n" +
+	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x12@\n" +
 	"\x0eretired_shards\x18H \x03(\v2\x19.meridian.v1.RetiredShardR\rretiredShards\"\xbc\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +

@@ -154,7 +154,7 @@ type AdminClient interface {
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
 	// MergeShards replaces two neighboring shards by a new one, and returns when that exists. It first moves the replicas of the
-	// upper shard to the nodes of the lower. Merges run one at a time. One that was accepted goes on even if the call fails,
+	// lower shard to the nodes of the upper. Merges run one at a time. One that was accepted goes on even if the call fails,
 	// and a repeat waits for it again.
 	MergeShards(ctx context.Context, in *MergeShardsRequest, opts ...grpc.CallOption) (*MergeShardsResponse, error)
 	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.
@@ -297,7 +297,7 @@ type AdminServer interface {
 	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
 	// MergeShards replaces two neighboring shards by a new one, and returns when that exists. It first moves the replicas of the
-	// upper shard to the nodes of the lower. Merges run one at a time. One that was accepted goes on even if the call fails,
+	// lower shard to the nodes of the upper. Merges run one at a time. One that was accepted goes on even if the call fails,
 	// and a repeat waits for it again.
 	MergeShards(context.Context, *MergeShardsRequest) (*MergeShardsResponse, error)
 	// SetPlacementPolicy replaces the placement policy. The replicas and leaders move after it has returned.

@@ -471,7 +471,6 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.ActiveVersion = m.ActiveVersion
 	r.RequiredVersion = m.RequiredVersion
 	r.Policy = m.Policy.CloneVT()
-	r.SlotMapVersion = m.SlotMapVersion
 	if rhs := m.Warnings; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1245,9 +1244,6 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if !this.Policy.EqualVT(that.Policy) {
-		return false
-	}
-	if this.SlotMapVersion != that.SlotMapVersion {
 		return false
 	}
 	if len(this.RetiredShards) != len(that.RetiredShards) {
@@ -2515,13 +2511,6 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if m.SlotMapVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotMapVersion))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb8
-	}
 	if m.Policy != nil {
 		size, err := m.Policy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3503,9 +3492,6 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.Policy != nil {
 		l = m.Policy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SlotMapVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlotMapVersion))
 	}
 	if len(m.RetiredShards) > 0 {
 		for _, e := range m.RetiredShards {
@@ -6176,25 +6162,6 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlotMapVersion", wireType)
-			}
-			m.SlotMapVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SlotMapVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 72:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredShards", wireType)

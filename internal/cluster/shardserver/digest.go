@@ -85,15 +85,14 @@ func (s *Server) finishEntryDigest() {
 	if s.digester != nil {
 		s.options.OnApplied(s.id, s.appliedIndex, digest.HashPair(hash, s.digester.takeDigest(s.shard)))
 	}
-	// The digest of a frozen shard is as final as its state.
-	isFinal := s.merge.frozenIndex.Load() != 0
-	if d.flags&digestRestart != 0 && !isFinal {
+	if d.flags&digestRestart != 0 {
 		d.chain.value, d.chain.startIndex = initialDigest, s.appliedIndex
 	}
 	if d.flags&digestProtocolState != 0 {
 		hash, d.protocolIndex = digest.HashBytes(hash, s.lifecycle.appendTo(s.shard.AppendState(nil))), s.appliedIndex
 	}
-	if d.chain.value != 0 && !isFinal {
+	// A frozen shard keeps the digest of its last change for its successor, unless that had to be restarted.
+	if frozenIndex := s.merge.frozenIndex.Load(); d.chain.value != 0 && (frozenIndex == 0 || d.chain.startIndex > frozenIndex) {
 		d.chain.value = max(1, digest.HashPair(d.chain.value, hash))
 	}
 	if d.flags != 0 || s.appliedIndex%digestIndexInterval == 0 {

@@ -119,7 +119,7 @@ func combineFiles(lower, upper *frozenParent, outputDirectory string) error {
 	describeHistory := func(parent *frozenParent) history.Export {
 		return history.Export{Directory: fs.PathJoin(parent.directory, historyDirectoryName), State: parent.manifest.historyState, Slots: parent.slots}
 	}
-	combined := combineManifests(&lower.manifest, &upper.manifest, upper.frozenIndex)
+	combined := combineManifests(lower, upper)
 	var err error
 	if combined.historyState, err = history.MergeExports(fs, fs.PathJoin(outputDirectory, historyDirectoryName), describeHistory(lower), describeHistory(upper)); err != nil {
 		return err
@@ -162,16 +162,25 @@ func combineRows(directory string, upper *frozenParent, combined manifest) (err 
 	return stored.Commit(batch)
 }
 
-// combineManifests returns the manifest of the merged shard, whose log starts after index, without its history.
-func combineManifests(lower, upper *manifest, index uint64) manifest {
-	combined := manifest{appliedIndex: index, version: max(lower.version, upper.version), entryVersion: max(lower.entryVersion, upper.entryVersion)}
+// combineManifests returns the manifest of the merged shard, without its history.
+func combineManifests(lowerParent, upperParent *frozenParent) manifest {
+	lower, upper, index := &lowerParent.manifest, &upperParent.manifest, upperParent.frozenIndex
+	combined := manifest{
+		appliedIndex: index, version: max(lower.version, upper.version), entryVersion: max(lower.entryVersion, upper.entryVersion),
+		digest: digestChain{startIndex: index, buildID: upper.digest.buildID},
+	}
 	combined.lifecycle = lifecycle{
 		isSealed: lower.lifecycle.isSealed || upper.lifecycle.isSealed, identifierFloor: max(lower.lifecycle.identifierFloor, upper.lifecycle.identifierFloor),
 		lineage: slices.Clone(lower.lifecycle.lineage).AddShard(upper.lifecycle.lineage),
 	}
 	// A replica that has diverged in either parent stays different.
-	if combined.digest = (digestChain{startIndex: index, buildID: upper.digest.buildID}); lower.digest.value != 0 && upper.digest.value != 0 && lower.digest.buildID == upper.digest.buildID {
+	if lowerParent.hasFinalDigest() && upperParent.hasFinalDigest() && lower.digest.buildID == upper.digest.buildID {
 		combined.digest.value = max(1, digest.HashPair(lower.digest.value, upper.digest.value))
 	}
 	return combined
+}
+
+// hasFinalDigest reports whether the parent's digest is that of the entry at frozenIndex.
+func (p *frozenParent) hasFinalDigest() bool {
+	return p.manifest.digest.value != 0 && p.manifest.digest.startIndex <= p.frozenIndex
 }

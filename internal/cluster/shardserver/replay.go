@@ -7,6 +7,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 // Replayer is a replica outside any group. It executes the entries of a continuous backup on the files of a Backup,
@@ -18,6 +19,8 @@ type ReplayState struct {
 	Cut                  *meridianv1.ShardCut
 	SlotMap              *command.SlotMap
 	RevokedCredentialIDs []uint64
+	// FrozenMerge is set once a merge has made the state final. Options.Merges then gets it.
+	FrozenMerge *shard.Merge
 }
 
 // OpenReplayer opens shard id in directory, which has the files of a Backup or of a Child.
@@ -45,7 +48,10 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 		}
 		isReady := func() bool { return !s.isSplitting && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
 		if !s.isStopped() {
-			s.pollUntil(isReady, func() { done(ReplayState{s.describeCut(), s.shard.SlotMap(), s.shard.ListRevokedCredentials()}, nil) })
+			s.pollUntil(isReady, func() {
+				merge, _ := s.shard.GetFrozenMerge()
+				done(ReplayState{s.describeCut(), s.shard.SlotMap(), s.shard.ListRevokedCredentials(), merge}, nil)
+			})
 		}
 	})
 }
@@ -55,9 +61,10 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 func (r *Replayer) Export(directory string, isSkipped func(name string) bool, done func(*meridianv1.ShardCut, error)) {
 	s := r.server
 	s.post(func() {
-		s.pollUntil(s.isCheckpointIdle, func() {
-			// The topology of the restored cluster does not know the split. The clock advances as in Backup.Prepare.
+		s.pollUntil(func() bool { return s.isCheckpointIdle() && !s.isSplitting }, func() {
+			// The topology of the restored cluster knows neither a split nor a merge. The clock advances as in Backup.Prepare.
 			s.shard.AbandonSplit()
+			s.shard.AbandonMerge()
 			s.shard.AdvanceClock(0)
 			cut := s.describeCut()
 			s.beginCheckpoint(s.checkpoints.durable.host, func(error) {

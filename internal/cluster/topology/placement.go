@@ -76,7 +76,7 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
 		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && !p.hasStartedMerge() && len(p.Shards()) < MaxShardCount,
-		MayMerge:  p.Policy.GetMergeDelayMs() != 0 && !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && p.findMergingShard() == nil && p.getNextShardID() <= maxMergedShardID,
+		MayMerge:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && p.findMergingShard() == nil && p.getNextShardID() <= maxMergedShardID,
 		SplitRate: float64(p.Policy.GetSplitCommandRate()), IsSettled: p.loads.unsettledCount == 0,
 	}
 	for index, node := range p.Nodes {

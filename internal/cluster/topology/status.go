@@ -75,7 +75,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 	if next := newDraft(state); next.applyExecutedMerge(getReport) {
 		state = next.State
 	}
-	status.SlotMapVersion, status.RetiredShards = state.SlotMapVersion, state.RetiredShards
+	status.RetiredShards = state.RetiredShards
 	status.Settled = status.Settled && state.findMergingShard() == nil && !hasUnreleasedShard(state.RetiredShards)
 	b := statusBuilder{state, reports, findLeaders(state, getReport), status, newFailureModel(state, reports)}
 	for _, record := range state.Shards() {

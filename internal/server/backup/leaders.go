@@ -33,6 +33,8 @@ type clusterView struct {
 	topologyHosts []node
 	// leaders has one element for each shard, in slot order.
 	leaders []leader
+	// retiredShards is from the same status as the shards of leaders.
+	retiredShards []*meridianv1.RetiredShard
 }
 
 // verifyLeaders returns an error if a shard has no leader.
@@ -155,8 +157,8 @@ func (c *Cluster) getIdentity() ClusterIdentity {
 	return c.identity
 }
 
-// mergeStatuses returns the nodes of the newest topology in statuses, and the longest list of shards. Shards are never
-// removed, and a status lists the child of an unrecorded split only if its node reaches a replica of that child.
+// mergeStatuses returns the nodes of the newest topology in statuses, and the latest list of shards. Each split and merge
+// adds a shard to the present and the retired ones. A status lists an unrecorded one only if its node reaches a replica of that.
 func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterView, error) {
 	newest, isLive := statuses[0], map[uint32]bool{}
 	for _, current := range statuses {
@@ -182,8 +184,11 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 			}
 		}
 	}
-	longest := slices.MaxFunc(statuses, func(left, right *meridianv1.ClusterStatus) int { return len(left.Shards) - len(right.Shards) })
-	for _, shard := range longest.Shards {
+	latest := slices.MaxFunc(statuses, func(left, right *meridianv1.ClusterStatus) int {
+		return len(left.Shards) + len(left.RetiredShards) - len(right.Shards) - len(right.RetiredShards)
+	})
+	view.retiredShards = latest.RetiredShards
+	for _, shard := range latest.Shards {
 		view.leaders = append(view.leaders, mergeShardStatuses(shard.Id, statuses, liveNodes))
 	}
 	return view, nil

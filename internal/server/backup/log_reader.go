@@ -103,21 +103,28 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	if outage != nil && end == nil || isPermanent(outage) {
 		return nil, cmp.Or(findError(failures, isPermanent), outage)
 	}
+	if err := r.verifyShardsAreCurrent(end, positions); err != nil {
+		return nil, err
+	}
+	retiredLogs, hasAllRetiredLogs, err := r.readRetiredLogs(ctx, end)
+	if err != nil {
+		return nil, err
+	}
 	logs := r.readLogs(ctx, end, positions, failures)
 	if err := findError(failures, func(err error) bool { return isPermanent(err) || errors.Is(err, errLogReleased) }); err != nil {
 		return nil, err
 	}
 	// The position of an unavailable shard is nil, and has the lowest version.
 	r.formatVersion = max(r.formatVersion, selectFormatVersion(positions))
-	increment := &meridianv1.BackupIncrement{FormatVersion: r.formatVersion, ClusterId: r.view.ClusterID, Logs: logs}
+	increment := &meridianv1.BackupIncrement{FormatVersion: r.formatVersion, ClusterId: r.view.ClusterID, Logs: slices.Concat(logs, retiredLogs)}
 	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
-		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
+		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(increment.Logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
 			return nil, outage
 		}
 		r.describeOutage(ctx, increment, end, failures)
 		return increment, outage
 	}
-	if end == nil || !slices.EqualFunc(logs, positions, func(log *meridianv1.ShardLog, position *meridianv1.ShardCut) bool {
+	if end == nil || !hasAllRetiredLogs || !slices.EqualFunc(logs, positions, func(log *meridianv1.ShardLog, position *meridianv1.ShardCut) bool {
 		return log.LastIndex >= position.Index
 	}) {
 		return increment, nil
@@ -144,6 +151,7 @@ func findError(failures []error, isMatch func(error) bool) error {
 // describeOutage completes an increment that has no cuts. failures has one element for each shard of the view.
 func (r *logReader) describeOutage(ctx context.Context, increment *meridianv1.BackupIncrement, end chainEnd, failures []error) {
 	unlisted := maps.Clone(end)
+	maps.DeleteFunc(unlisted, func(shard uint32, _ *meridianv1.ShardLog) bool { return r.view.isRetired(shard) })
 	for index, found := range r.view.leaders {
 		if delete(unlisted, found.shard); failures[index] != nil {
 			increment.UnavailableShards = append(increment.UnavailableShards, found.shard)
@@ -250,18 +258,22 @@ func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex
 		if err != nil {
 			return err
 		}
-		if isFirst {
-			log.AfterIndex = part.AfterIndex
-		}
-		if log.LastIndex, log.Entries = part.LastIndex, append(log.Entries, part.Entries...); len(part.Entries) > 0 {
-			log.LastEntry = digestEntry(part.Entries[len(part.Entries)-1])
-		}
+		appendLogPart(log, part, isFirst)
 		totalBytes.Add(int64(part.SizeVT()))
 		if !l.isKnown() && time.Since(startTime) >= leaderlessReadTimeout {
 			break
 		}
 	}
 	return nil
+}
+
+func appendLogPart(log, part *meridianv1.ShardLog, isFirst bool) {
+	if isFirst {
+		log.AfterIndex = part.AfterIndex
+	}
+	if log.LastIndex, log.Entries = part.LastIndex, append(log.Entries, part.Entries...); len(part.Entries) > 0 {
+		log.LastEntry = digestEntry(part.Entries[len(part.Entries)-1])
+	}
 }
 
 // readLogPart asks the followers if the leader lacks the entries, as after a snapshot or a restart, or cannot read them.
@@ -349,6 +361,7 @@ func (r *logReader) retainLogs(ctx context.Context, readerID uint64, end chainEn
 			request.Indexes[shard] = log.LastEntry.Index - 1
 		}
 	}
+	releaseRetiredLogs(end, request.Indexes)
 	for _, asked := range r.view.nodes {
 		r.notify(ctx, func(ctx context.Context) {
 			// gRPC's backoff grows to 120 s. Until this call reaches a restarted node, that would refuse its log as the last node.

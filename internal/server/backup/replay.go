@@ -53,6 +53,7 @@ type replay struct {
 	end []*meridianv1.ShardCut
 	// deferred has the logs that follow those in pending.
 	deferred deferredLogs
+	merges   replayedMerges
 
 	// children holds the shards that splits have created and that are not open yet.
 	mutex    sync.Mutex
@@ -132,12 +133,14 @@ func newReplay(ctx context.Context, system *platform.System, options ReplayOptio
 			done()
 		},
 	}
+	r.options.Merges = r.newMergeCombiner(system.Fatal)
 	return r
 }
 
 // replayPoint brings the shards to point, and updates the times and credentials of manifest, which are those of its base.
 func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupManifest, onProgress func(int64)) error {
 	for _, shard := range manifest.Shards {
+		r.merges.baseMap.Ranges = append(r.merges.baseMap.Ranges, command.ShardRange{Shard: command.ShardID(shard.Cut.Shard)})
 		if err := r.openShard(shard.Cut.Shard); err != nil {
 			return err
 		}
@@ -244,6 +247,11 @@ func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*mer
 	children := r.children
 	r.children = nil
 	r.mutex.Unlock()
+	if err == nil {
+		var mergedIDs []uint32
+		mergedIDs, err = r.finishMerges()
+		children = append(children, mergedIDs...)
+	}
 	for _, id := range children {
 		if err == nil {
 			err = r.openShard(id)
@@ -306,22 +314,23 @@ func (r *replay) completeCut() error {
 	}
 }
 
-// findLaggingShards returns the shards that must apply another entry. The parent stands for a shard that another knows of
-// and that does not exist yet.
-func (r *replay) findLaggingShards() []uint32 {
-	cuts := r.listCuts()
-	lagging := findLaggingShards(cuts)
-	newest := slices.MaxFunc(cuts, func(left, right *meridianv1.ShardCut) int {
+// findLaggingShards returns the shards that must apply another entry. Its ancestors stand for a shard that another knows of and
+// that does not exist yet.
+func (r *replay) findLaggingShards() (lagging []uint32) {
+	newest := slices.MaxFunc(r.listCuts(), func(left, right *meridianv1.ShardCut) int {
 		return cmp.Compare(left.SlotMapVersion, right.SlotMapVersion)
 	})
-	for _, shardRange := range r.shards[newest.Shard].state.SlotMap.Ranges {
+	needed, newestMap := findLaggingShards(r.listChannelCuts()), r.shards[newest.Shard].state.SlotMap
+	for _, shardRange := range newestMap.Ranges {
 		if r.shards[uint32(shardRange.Shard)] == nil {
-			lagging = append(lagging, uint32(shardRange.Shard))
+			needed = append(needed, uint32(shardRange.Shard))
 		}
 	}
-	for index, id := range lagging {
-		if child := r.findEndCut(id); r.shards[id] == nil && child != nil {
-			lagging[index] = cuts[slices.IndexFunc(cuts, func(cut *meridianv1.ShardCut) bool { return cut.LastSlot >= child.FirstSlot })].Shard
+	for _, id := range needed {
+		if r.shards[id] != nil {
+			lagging = append(lagging, id)
+		} else if !r.isRetired(id) {
+			lagging = append(lagging, r.findAncestors(id, newestMap)...)
 		}
 	}
 	slices.Sort(lagging)
@@ -358,7 +367,11 @@ func (r *replay) exportShards(directory string) ([]*meridianv1.ShardBackup, erro
 
 func (r *replay) closeShards() (err error) {
 	for _, shard := range r.shards {
-		err = cmp.Or(err, awaitError(r.ctx, func(done func(error)) { shard.Close(func() { done(nil) }) }))
+		err = cmp.Or(err, shard.close(r.ctx))
 	}
 	return err
+}
+
+func (s *replayedShard) close(ctx context.Context) error {
+	return awaitError(ctx, func(done func(error)) { s.Close(func() { done(nil) }) })
 }

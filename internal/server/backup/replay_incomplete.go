@@ -22,7 +22,7 @@ func (r *replay) applyIncompleteIncrement(increment *meridianv1.BackupIncrement,
 		ids := slices.DeleteFunc(slices.Collect(maps.Keys(r.shards)), func(id uint32) bool { return len(r.pending[id]) == 0 })
 		loadedIDs, err := r.advanceShards(ids, func(id uint32) func(*meridianv1.LogEntry) bool {
 			return func(entry *meridianv1.LogEntry) bool {
-				isReady := hasDependencies(id, entry, counts)
+				isReady := r.hasDependencies(id, entry, counts)
 				hasAdvanced = hasAdvanced || isReady
 				return isReady
 			}
@@ -41,10 +41,13 @@ func (r *replay) applyIncompleteIncrement(increment *meridianv1.BackupIncrement,
 
 // hasDependencies reports whether the peers of shard id have queued every message, and received every acknowledged one,
 // of the packets in entry. counts is a result of indexChannelCounts.
-func hasDependencies(id uint32, entry *meridianv1.LogEntry, counts map[[2]uint32]*meridianv1.ChannelCounts) bool {
+func (r *replay) hasDependencies(id uint32, entry *meridianv1.LogEntry, counts map[[2]uint32]*meridianv1.ChannelCounts) bool {
 	isReady := true
 	shardserver.InspectEntry(entry.Data, func([]byte) {}, func(packet []byte) {
 		source, acknowledged, number := channel.PeekPacketHeader(packet)
+		if r.isRetired(uint32(source)) {
+			return
+		}
 		peer := counts[[2]uint32{uint32(source), id}]
 		isReady = isReady && acknowledged <= peer.GetReceived()
 		channel.VisitMessages(packet, func([]byte) {

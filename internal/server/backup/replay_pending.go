@@ -42,7 +42,7 @@ func (r *replay) addIncrement(increment *meridianv1.BackupIncrement) {
 		}
 	}
 	for _, log := range increment.Logs {
-		if !deferred.hasShard(log.Shard) {
+		if !deferred.hasShard(log.Shard) && !r.isRetired(log.Shard) {
 			r.pending[log.Shard] = append(r.pending[log.Shard], log)
 		}
 	}

@@ -1,6 +1,11 @@
 package node
 
 import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -41,4 +46,21 @@ func (c *Core) routeMerges(state topology.State, changes *meridianv1.Topology) {
 		c.router.SetPlacement(merge.Merged, merge.Nodes)
 		c.router.ExpectSlotMap(merge.SlotMap)
 	}
+}
+
+func (s *adminService) MergeShards(ctx context.Context, request *meridianv1.MergeShardsRequest) (*meridianv1.MergeShardsResponse, error) {
+	body := &meridianv1.MergeRequest{Lower: request.LowerShard, Upper: request.UpperShard, Cancel: request.Cancel}
+	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MergeShards{MergeShards: body}})
+	response := &meridianv1.MergeShardsResponse{}
+	if err != nil || request.Cancel {
+		return response, err
+	}
+	err = s.waitForState(ctx, func(state topology.State) bool {
+		response.NewShard = state.FindRetiredShard(request.UpperShard).GetSuccessor()
+		return response.NewShard != 0 || !state.IsMerging(request.UpperShard)
+	})
+	if err == nil && response.NewShard == 0 {
+		err = status.Errorf(codes.Aborted, "the merge of shards %d and %d was cancelled", request.LowerShard, request.UpperShard)
+	}
+	return response, err
 }

@@ -43,7 +43,12 @@ func TestAutomaticSplitsKeepEveryPromiseUnderFaultsAndABackup(t *testing.T) {
 	traffic.finish(t)
 	requireNoError(t, cluster.CheckProcesses())
 	requireNoViolation(t, traffic.verify(t, true))
+	requireRestorable(t, cluster, traffic, stopBackup, backupDirectory)
+}
 
+// requireRestorable stops cluster, and checks a restore of its continuous backup against the record of traffic.
+func requireRestorable(t *testing.T, cluster *recordedCluster, traffic *trafficRun, stopBackup func(), backupDirectory string) {
+	t.Helper()
 	stopBackup()
 	requireNoError(t, cluster.Stop())
 	restored := clustertest.Start(t, localcluster.Options{RestoreArguments: []string{backupDirectory, "--old-cluster-dead"}})
