@@ -39,8 +39,12 @@ func MakeLimit(base int) Limit { return Limit{Base: base, Reserve: base / 4} }
 // concurrent use: a router and a leader keep theirs under the mutex that a call takes anyway.
 type Usage struct {
 	totalAmount int
-	credentials hashtable.Table[hashtable.ID, int]
-	callers     hashtable.Table[Owner, int]
+	// A credential that finds the class empty has its amount in firstAmount instead of credentials, until that is 0 again.
+	// A class of one credential thus needs no lookup, and one cache line.
+	firstCredential uint64
+	firstAmount     int
+	credentials     hashtable.Table[hashtable.ID, int]
+	callers         hashtable.Table[Owner, int]
 }
 
 // GetTotalAmount returns what all credentials hold.
@@ -48,16 +52,30 @@ func (u *Usage) GetTotalAmount() int { return u.totalAmount }
 
 // GetCredentialAmount returns what the credential of owner holds.
 func (u *Usage) GetCredentialAmount(owner Owner) int {
+	if u.firstAmount != 0 && owner.Credential == u.firstCredential {
+		return u.firstAmount
+	}
 	return u.credentials.Get(hashtable.ID(owner.Credential))
 }
 
 // GetCredentialCount returns the number of credentials that hold anything.
-func (u *Usage) GetCredentialCount() int { return u.credentials.Len() }
+func (u *Usage) GetCredentialCount() int {
+	if u.firstAmount != 0 {
+		return u.credentials.Len() + 1
+	}
+	return u.credentials.Len()
+}
 
 // AddAmount adds change on the path of owner.
 func (u *Usage) AddAmount(owner Owner, change int) {
-	u.totalAmount += change
-	addAmount(&u.credentials, hashtable.ID(owner.Credential), change)
+	switch u.totalAmount += change; {
+	case u.firstAmount != 0 && owner.Credential == u.firstCredential:
+		u.firstAmount += change
+	case u.firstAmount == 0 && u.credentials.Len() == 0:
+		u.firstCredential, u.firstAmount = owner.Credential, change
+	default:
+		addAmount(&u.credentials, hashtable.ID(owner.Credential), change)
+	}
 	if owner.Caller != 0 {
 		addAmount(&u.callers, owner, change)
 	}
