@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A window ends after windowInputCount inputs or windowBytes, so that its state fits a core's cache.
-	windowInputCount = 32
-	windowBytes      = 4 << 10
+	// A window ends after windowInputCount inputs or windowBytes, so that its state and the code fit a cache of 512 KiB that two threads share.
+	windowInputCount = 16
+	windowBytes      = 2 << 10
 	// typicalOperationBytes estimates a command's number of operations from its size.
 	typicalOperationBytes = 20
 )
