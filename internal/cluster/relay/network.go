@@ -114,7 +114,7 @@ func (n *Network) HandleConnectionLoss(handler func(platform.NodeID)) {
 
 // Send implements platform.Network.
 func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
-	if kind := getMessageKind(service); kind != 0 && n.layout.Load().needsRelay(n.self, destination) {
+	if kind := getMessageKind(service); kind != 0 && n.NeedsRelay(destination) {
 		byteCount := 0
 		for _, part := range parts {
 			byteCount += len(part)
@@ -124,6 +124,11 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 		}
 	}
 	return n.Network.Send(destination, service, parts...)
+}
+
+// NeedsRelay reports whether the best path to destination has more than one link.
+func (n *Network) NeedsRelay(destination platform.NodeID) bool {
+	return n.layout.Load().needsRelay(n.self, destination)
 }
 
 func (n *Network) originateMessage(kind messageKind, destination platform.NodeID, payload []byte) bool {
@@ -160,7 +165,7 @@ func (n *Network) sendMessage(m message) (isSent, hasExited bool) {
 			return n.getLink(m.destination).sendOnce(m), true
 		}
 	}
-	if n.layout.Load().needsRelay(n.self, m.destination) && !n.admitLink(m.destination, tick) {
+	if n.NeedsRelay(m.destination) && !n.admitLink(m.destination, tick) {
 		return false, false
 	}
 	// A relay that reaches none of its hops may be cut off, and then has to tell the source.

@@ -57,11 +57,16 @@ type Scheduler struct {
 	phases    [phaseCount]phaseTasks
 }
 
-// phaseTasks holds what waits for the next occurrence of a phase. While tasks is not empty, a call of run is scheduled.
+// phaseTasks holds what waits for the next occurrence of a phase.
 type phaseTasks struct {
-	tasks, spare []func()
-	run          func()
+	// early runs before ordinary, and may add to it.
+	early, ordinary taskList
+	// isScheduled is true from the scheduling of run until that has taken the ordinary tasks.
+	isScheduled bool
+	run         func()
 }
+
+type taskList struct{ tasks, spare []func() }
 
 // NewScheduler returns the Scheduler of a node without peers.
 func NewScheduler(options Options) *Scheduler {
@@ -110,19 +115,32 @@ func (s *Scheduler) RecordArrival() {
 // Defer runs task, which must not block, at the next occurrence of phase. While the node is idle it returns false
 // instead, and the caller acts at once. It never calls task itself, so the caller may hold a mutex that task takes.
 func (s *Scheduler) Defer(phase Phase, task func()) (isDeferred bool) {
-	if s.GetInterval() == 0 {
-		return false
-	}
+	return s.GetInterval() != 0 && s.addTask(phase, &s.phases[phase].ordinary, task)
+}
+
+// DeferBeforeSend is Defer for PhaseSend, except that task runs before those of Defer. What it defers to that phase does not
+// wait for another round.
+func (s *Scheduler) DeferBeforeSend(task func()) (isDeferred bool) {
+	return s.GetInterval() != 0 && s.addTask(PhaseSend, &s.phases[PhaseSend].early, task)
+}
+
+func (s *Scheduler) addTask(phase Phase, list *taskList, task func()) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.interval.Load() == 0 {
 		return false
 	}
-	waiting := &s.phases[phase]
-	if waiting.tasks = append(waiting.tasks, task); len(waiting.tasks) == 1 {
+	list.tasks = append(list.tasks, task)
+	s.schedulePhase(phase)
+	return true
+}
+
+// schedulePhase is called with mutex held.
+func (s *Scheduler) schedulePhase(phase Phase) {
+	if waiting := &s.phases[phase]; !waiting.isScheduled {
+		waiting.isScheduled = true
 		s.queue.PostAfter(s.getDelay(phase), waiting.run)
 	}
-	return true
 }
 
 // Close runs the waiting tasks, and makes the node idle from then on.
@@ -137,9 +155,9 @@ func (s *Scheduler) Close() {
 	}
 }
 
-// getDelay returns the time to the next occurrence of phase. The caller holds mutex, and the interval is not 0.
+// getDelay returns the time to the next occurrence of phase. The caller holds mutex.
 func (s *Scheduler) getDelay(phase Phase) time.Duration {
-	period, offset := s.interval.Load(), int64(0)
+	period, offset := max(s.interval.Load(), 1), int64(0)
 	switch phase {
 	case PhasePropose:
 		offset = s.proposeOffset.Load()
@@ -152,16 +170,25 @@ func (s *Scheduler) getDelay(phase Phase) time.Duration {
 func (s *Scheduler) runPhase(phase Phase) {
 	waiting := &s.phases[phase]
 	s.mutex.Lock()
-	tasks := waiting.tasks
-	waiting.tasks, waiting.spare = waiting.spare, nil
+	defer s.mutex.Unlock()
+	s.runTasks(&waiting.early)
+	if waiting.isScheduled = false; len(waiting.early.tasks) > 0 {
+		s.schedulePhase(phase)
+	}
+	s.runTasks(&waiting.ordinary)
+}
+
+// runTasks is called with mutex held, and releases it while the tasks run.
+func (s *Scheduler) runTasks(list *taskList) {
+	tasks := list.tasks
+	list.tasks, list.spare = list.spare, nil
 	s.mutex.Unlock()
 	for _, task := range tasks {
 		task()
 	}
 	clear(tasks)
 	s.mutex.Lock()
-	waiting.spare = tasks[:0]
-	s.mutex.Unlock()
+	list.spare = tasks[:0]
 }
 
 func (s *Scheduler) updateInterval(now time.Duration) {

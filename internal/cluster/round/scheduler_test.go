@@ -154,3 +154,20 @@ func TestCloseRunsTheWaitingTasks(t *testing.T) {
 		t.Fatalf("%d tasks ran and the interval is %v, expected 3 and 0s", runCount, scheduler.GetInterval())
 	}
 }
+
+func TestTaskBeforeSendAddsToTheSameRound(t *testing.T) {
+	e := environment.New(1)
+	scheduler := newScheduler(e, 1, round.Tuning{})
+	applyLoad(e, scheduler, 100, time.Second)
+	var runTimes []int64
+	noteRun := func() { runTimes = append(runTimes, e.WallTime()) }
+	scheduler.DeferBeforeSend(func() {
+		noteRun()
+		scheduler.Defer(round.PhaseSend, noteRun)
+		scheduler.DeferBeforeSend(noteRun)
+	})
+	interval := scheduler.GetInterval()
+	if e.RunFor(3 * interval); len(runTimes) != 3 || runTimes[1] != runTimes[0] || time.Duration(runTimes[2]-runTimes[0]) < interval/2 {
+		t.Errorf("tasks ran at %v, expected two at once and the third after the interval of %v", runTimes, interval)
+	}
+}

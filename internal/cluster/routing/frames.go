@@ -28,24 +28,45 @@ const targetFrameBytes = 16 << 10
 // once a second, and one probe serves all of them.
 const emptyPacketInterval = 900 * time.Millisecond
 
-// sendCalls sends calls to node, and returns those that the network dropped at once.
-func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
-	for len(calls) > 0 {
-		frame := codec.AppendUint(codec.AppendFixed64(append(scratch.frame[:0], frameCalls), r.incarnation), uint64(shard))
-		count := 0
-		for ; count < len(calls) && len(frame) < targetFrameBytes; count++ {
-			call := &calls[count]
-			frame = append(codec.AppendUint(codec.AppendFixed64(frame, call.Token), uint64(call.Slot)), byte(call.Class))
-			frame = codec.AppendUint(codec.AppendUint(frame, uint64(call.Commodity)), uint64(call.Caller.credentialHash))
-			frame = codec.AppendInt(frame, (call.Deadline - now).Microseconds())
-			frame = codec.AppendBytes(frame, call.Payload)
+// sendCalls sends calls, whose Sink is r, to node.
+func (r *route) sendCalls(node platform.NodeID, calls []Call, now time.Duration, scratch *scratch) {
+	scratch.frame = codec.AppendUint(codec.AppendFixed64(append(scratch.frame[:0], frameCalls), r.router.incarnation), uint64(r.shard))
+	headerBytes := len(scratch.frame)
+	for index := range calls {
+		if scratch.frame = appendCall(scratch.frame, &calls[index], now); len(scratch.frame) >= targetFrameBytes || index == len(calls)-1 {
+			r.outbox.addFrame(node, headerBytes, scratch.frame, nil)
+			scratch.frame = scratch.frame[:headerBytes]
 		}
-		if scratch.frame = frame; !scratch.sendFrame(r.options.Network, node, platform.ServiceCall, nil) {
-			break
-		}
-		calls = calls[count:]
 	}
-	return calls
+}
+
+// holdDroppedCalls keeps the calls of a frame of sendCalls, which the network has refused, for another attempt.
+func (r *route) holdDroppedCalls(frame []byte) {
+	reader := codec.NewReader(frame[1:])
+	reader.Fixed64()
+	for reader.Uint(); reader.Len() > 0; {
+		var call Call
+		readCall(&reader, &call, 0)
+		r.holdCall(call.Token, StatusNotLeader)
+	}
+}
+
+func appendCall(frame []byte, call *Call, now time.Duration) []byte {
+	frame = append(codec.AppendUint(codec.AppendFixed64(frame, call.Token), uint64(call.Slot)), byte(call.Class))
+	frame = codec.AppendUint(codec.AppendUint(frame, uint64(call.Commodity)), uint64(call.Caller.credentialHash))
+	return codec.AppendBytes(codec.AppendInt(frame, (call.Deadline-now).Microseconds()), call.Payload)
+}
+
+// readCall sets the fields of call that appendCall has written.
+func readCall(reader *codec.Reader, call *Call, now time.Duration) {
+	call.Token = reader.Fixed64()
+	slot := reader.Uint()
+	call.Slot, call.Class, call.Commodity = command.Slot(slot), Class(reader.Byte()), uint32(reader.Uint())
+	call.Caller.credentialHash = uint32(reader.Uint())
+	call.Deadline = now + time.Duration(reader.Int())*time.Microsecond
+	if call.Payload = reader.Bytes(); slot >= command.SlotCount || call.Class >= ClassCount {
+		reader.Fail()
+	}
 }
 
 func (r *Router) sendProbe(route *route, node platform.NodeID) {
@@ -94,14 +115,10 @@ func (r *Router) receiveCalls(source platform.NodeID, reader *codec.Reader) {
 	defer scratch.release()
 	now := r.options.Runtime.MonotonicTime()
 	for reader.Len() > 0 {
-		token, slot, class, commodity := reader.Fixed64(), reader.Uint(), Class(reader.Byte()), uint32(reader.Uint())
-		caller := Caller{credentialHash: uint32(reader.Uint())}
-		deadline := now + time.Duration(reader.Int())*time.Microsecond
-		call := Call{Slot: command.Slot(slot), Class: class, Commodity: commodity, Caller: caller, Deadline: deadline, Payload: reader.Bytes(), Sink: sink, Token: token}
-		scratch.calls = append(scratch.calls, call)
-		if slot >= command.SlotCount || class >= ClassCount {
-			reader.Fail()
-		}
+		scratch.calls = append(scratch.calls, Call{})
+		call := &scratch.calls[len(scratch.calls)-1]
+		call.Sink = sink
+		readCall(reader, call, now)
 	}
 	if reader.Err() == nil {
 		r.options.Rounds.RecordArrival()

@@ -10,7 +10,8 @@ import (
 const (
 	// A ServiceReply frame has the caller's incarnation, then for each reply its token, status and payload. It takes no
 	// further reply at replyFrameBytes, so that the transport can usually pass it on without a copy.
-	replyFrameBytes = 8 << 10
+	replyFrameBytes  = 8 << 10
+	replyHeaderBytes = 8
 	// A payload of largeReplyBytes or more has a ServiceLargeReply frame to itself. Only reads and queries have such results.
 	largeReplyBytes = 64 << 10
 	// openFrameCount is the number of nodes for which a batch of replies builds frames at once.
@@ -38,6 +39,7 @@ type remoteSink struct {
 	router      *Router
 	node        platform.NodeID
 	incarnation uint64
+	outbox      outbox
 }
 
 func (r *Router) getRemoteSink(node platform.NodeID, incarnation uint64) *remoteSink {
@@ -45,6 +47,9 @@ func (r *Router) getRemoteSink(node platform.NodeID, incarnation uint64) *remote
 	sink := peer.sink.Load()
 	if sink == nil || sink.incarnation != incarnation {
 		sink = &remoteSink{router: r, node: node, incarnation: incarnation}
+		sink.outbox.initialize(r, platform.ServiceReply, replyFrameBytes, func(frame []byte) {
+			sink.reportDroppedFrame(frame, StatusUnavailable, platform.ServiceLargeReply)
+		})
 		peer.sink.Store(sink)
 	}
 	return sink
@@ -80,10 +85,10 @@ type replyBatch struct {
 
 var replyBatchPool = sync.Pool{New: func() any { return &replyBatch{} }}
 
-// replyFrame is an unsent frame, unless sink is nil. parts is the argument of Network.Send.
+// replyFrame is an unsent frame, unless sink is nil.
 type replyFrame struct {
-	sink  *remoteSink
-	parts [2][]byte
+	sink    *remoteSink
+	encoded []byte
 }
 
 func (b *replyBatch) addRemoteReply(sink *remoteSink, reply *Reply) {
@@ -96,30 +101,27 @@ func (b *replyBatch) addRemoteReply(sink *remoteSink, reply *Reply) {
 	}
 	frame := &b.frames[sink.node%openFrameCount]
 	if frame.sink != sink {
-		frame.send()
-		frame.sink, frame.parts[0] = sink, codec.AppendFixed64(frame.parts[0][:0], sink.incarnation)
+		frame.send(nil)
+		frame.sink, frame.encoded = sink, codec.AppendFixed64(frame.encoded[:0], sink.incarnation)
 	}
-	encoded := appendReplyHeader(frame.parts[0], reply.Token, reply.Status, len(reply.Payload))
-	if len(encoded)+len(reply.Payload) < replyFrameBytes {
-		frame.parts[0] = append(encoded, reply.Payload...)
-		return
+	frame.encoded = appendReplyHeader(frame.encoded, reply.Token, reply.Status, len(reply.Payload))
+	if len(frame.encoded)+len(reply.Payload) < replyFrameBytes {
+		frame.encoded = append(frame.encoded, reply.Payload...)
+	} else {
+		frame.send(reply.Payload)
 	}
-	frame.parts = [2][]byte{encoded, reply.Payload}
-	frame.send()
 }
 
 func appendReplyHeader(frame []byte, token uint64, status Status, payloadBytes int) []byte {
 	return codec.AppendUint(append(codec.AppendFixed64(frame, token), byte(status)), uint64(payloadBytes))
 }
 
-func (f *replyFrame) send() {
-	if f.sink == nil {
-		return
+// send passes on the frame, followed by tail.
+func (f *replyFrame) send(tail []byte) {
+	if f.sink != nil {
+		f.sink.outbox.addFrame(f.sink.node, replyHeaderBytes, f.encoded, tail)
+		f.sink = nil
 	}
-	if !f.sink.router.options.Network.Send(f.sink.node, platform.ServiceReply, f.parts[:]...) {
-		f.sink.reportDroppedFrame(f.parts[0], StatusUnavailable, platform.ServiceLargeReply)
-	}
-	f.sink, f.parts[1] = nil, nil
 }
 
 // reportDroppedFrame answers the calls of a frame that its queue refused with status, through the queue of service, so that
@@ -171,7 +173,7 @@ func (b *replyBatch) deliverWindow() {
 // finish delivers the remaining replies and returns b to the pool.
 func (b *replyBatch) finish() {
 	for index := range b.frames {
-		b.frames[index].send()
+		b.frames[index].send(nil)
 	}
 	b.deliverWindow()
 	replyBatchPool.Put(b)

@@ -85,7 +85,7 @@ func (r *Router) SendReturnPaths(handoffs []Handoff) {
 			frame = codec.AppendFixed64(codec.AppendFixed64(frame, sink.incarnation), handoffs[0].Token)
 		}
 		scratch.frame = frame
-		scratch.sendFrame(r.options.Network, leader, platform.ServiceCall, nil)
+		r.getPeer(leader).returnPaths.addFrame(leader, 1, frame, nil)
 	}
 }
 

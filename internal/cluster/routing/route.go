@@ -23,6 +23,7 @@ type route struct {
 	needsTick atomic.Bool
 	// emptyPacketDueTime is the MonotonicTime from which the next empty packet is sent.
 	emptyPacketDueTime atomic.Int64
+	outbox             outbox
 
 	mutex   sync.Mutex
 	pending pendingTable
@@ -46,6 +47,7 @@ func newRoute(router *Router, shard command.ShardID) *route {
 	r := &route{router: router, shard: shard, pending: pendingTable{shard: shard}}
 	r.searchTick = router.tick.Load()
 	r.needsTick.Store(true)
+	r.outbox.initialize(router, platform.ServiceCall, targetFrameBytes, r.holdDroppedCalls)
 	return r
 }
 
@@ -103,7 +105,7 @@ func (r *route) submit(calls []Call, now time.Duration, scratch *scratch) {
 		return
 	}
 	if target != r.router.options.NodeID {
-		failCalls(r.router.sendCalls(target, r.shard, calls, now, scratch), StatusNotLeader)
+		r.sendCalls(target, calls, now, scratch)
 	} else {
 		r.submitLocally(calls)
 	}

@@ -25,8 +25,10 @@ type Options struct {
 	TickInterval time.Duration
 	// IsIsolated, if set, reports whether this node is cut off from the majority of every shard.
 	IsIsolated func() bool
-	// Rounds, which may be nil, learns the load and the times at which frames arrive.
+	// Rounds, which may be nil, learns the load and the times at which frames arrive, and lets frames be merged.
 	Rounds *round.Scheduler
+	// NeedsRelay, if set, reports whether the frames for node pass through another node.
+	NeedsRelay func(node platform.NodeID) bool
 }
 
 // Router is a Cluster and a PacketSender.
@@ -73,6 +75,7 @@ type peer struct {
 	// probe. Those do not show that it hears this node: one behind a one-way cut keeps sending them.
 	heardTick, askedTick atomic.Int64
 	sink                 atomic.Pointer[remoteSink]
+	returnPaths          outbox
 }
 
 // NewRouter returns a Router for the shards of slotMap. It holds calls until SetPlacement names their nodes.
@@ -228,6 +231,7 @@ func (r *Router) getPeer(node platform.NodeID) *peer {
 	peers := maps.Clone(*r.peers.Load())
 	if peers[node] == nil {
 		peers[node] = &peer{}
+		peers[node].returnPaths.initialize(r, platform.ServiceCall, targetFrameBytes, nil)
 		r.peers.Store(&peers)
 	}
 	return peers[node]

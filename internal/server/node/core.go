@@ -140,7 +140,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	c.relay.Rounds = c.rounds
 	c.router = routing.NewRouter(routing.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,
-		Rounds: c.rounds,
+		Rounds: c.rounds, NeedsRelay: c.relay.NeedsRelay,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
 
