@@ -24,6 +24,10 @@ func newClusterChange(ctx context.Context, cluster *localcluster.Cluster, status
 			}
 			return cluster.RunCommand(ctx, "split", "--shard", fmt.Sprint(status.Shards[index].Id))
 		}
+	case workload.MergeShards:
+		operation.beginReport, change = "Merged two shards in the cluster of", func(uint32) error {
+			return cluster.RunCommand(ctx, "merge", "--to", fmt.Sprint(len(status.Shards)-1))
+		}
 	case workload.AddNodes:
 		operation.beginReport, change = "Added a node beside", func(id uint32) error {
 			_, err := cluster.AddNode(cluster.FindNode(status, id).Rack)

@@ -207,6 +207,7 @@ const (
 	ThrottleNodes   = "throttle_nodes"
 	LimitCPU        = "limit_cpu"
 	SplitShard      = "split_shard"
+	MergeShards     = "merge_shards"
 	AddNodes        = "add_nodes"
 	DrainNodes      = "drain_nodes"
 	KillInstances   = "kill_instances"
@@ -218,7 +219,7 @@ const (
 var (
 	nodeFaultTypes = []string{
 		KillNodes, RestartNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk, ThrottleNodes, LimitCPU,
-		SplitShard, AddNodes, DrainNodes,
+		SplitShard, MergeShards, AddNodes, DrainNodes,
 	}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )

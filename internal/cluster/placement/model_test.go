@@ -12,9 +12,10 @@ const (
 	// commandSeconds is what a command costs each replica of a model.
 	commandSeconds = 10e-6
 	// The counts are of a model's steps.
-	copyStepCount     = 3
-	coolDownStepCount = 3
-	settleStepCount   = 20
+	copyStepCount       = 3
+	coolDownStepCount   = 3
+	settleStepCount     = 20
+	mergeDelayStepCount = 30
 	// noise is the largest error of a measured rate.
 	noise = 0.03
 )
@@ -31,7 +32,7 @@ type model struct {
 
 	step int
 	// The counts are of the decisions since the last call of run.
-	leaderMoveCount, replicaMoveCount, splitCount int
+	leaderMoveCount, replicaMoveCount, splitCount, mergeCount int
 }
 
 type modelShard struct {
@@ -40,6 +41,9 @@ type modelShard struct {
 	// arrivalSteps has the step from which each copied replica votes.
 	arrivalSteps map[uint32]int
 	changeStep   int
+	// warmStep is the last step in which it was not cold.
+	warmStep             int
+	hasAutomaticBoundary bool
 }
 
 // newModel returns a new cluster with one node for each element of locations, which is a rack or "site/rack".
@@ -125,10 +129,14 @@ func (m *model) describeCluster() {
 	for index, s := range m.shards {
 		g := Group{ID: uint32(index + 1), Leader: s.nodes[0], IsMovable: true, IsInPlace: true, IsCoolingDown: m.step < s.changeStep+coolDownStepCount, Load: m.measureLoad(s)}
 		for _, id := range s.nodes {
+			if n := m.Nodes[id-1]; !g.Load.IsCold(m.SplitRate, n.BusyCores, float64(n.CoreCount)) {
+				s.warmStep = m.step
+			}
 			isIncoming := m.step < s.arrivalSteps[id]
 			r := Replica{Node: id, IsIncoming: isIncoming, IsCurrent: !isIncoming && m.Nodes[id-1].CanTakeReplicas}
 			g.Replicas, g.IsInPlace = append(g.Replicas, r), g.IsInPlace && r.IsCurrent
 		}
+		g.FirstSlot, g.LastSlot, g.HasAutomaticBoundary, g.IsCold = s.firstSlot, s.lastSlot, s.hasAutomaticBoundary, m.step >= s.warmStep+mergeDelayStepCount
 		m.Groups = append(m.Groups, g)
 	}
 }
@@ -136,16 +144,17 @@ func (m *model) describeCluster() {
 // run takes stepCount steps, and returns the number of decisions in them.
 func (m *model) run(stepCount int) int {
 	m.t.Helper()
-	m.leaderMoveCount, m.replicaMoveCount, m.splitCount = 0, 0, 0
+	m.leaderMoveCount, m.replicaMoveCount, m.splitCount, m.mergeCount = 0, 0, 0, 0
 	for range stepCount {
 		m.step++
+		m.finishMerge()
 		m.describeCluster()
 		for _, decision := range Plan(m.Cluster) {
 			m.applyDecision(decision)
 		}
 		m.checkIncomingCounts()
 	}
-	return m.leaderMoveCount + m.replicaMoveCount + m.splitCount
+	return m.leaderMoveCount + m.replicaMoveCount + m.splitCount + m.mergeCount
 }
 
 func (m *model) applyDecision(decision Decision) {
@@ -153,11 +162,15 @@ func (m *model) applyDecision(decision Decision) {
 	if s.changeStep = m.step; decision.Description == "" {
 		m.t.Fatalf("decision %+v has no description", decision)
 	}
+	if decision.Action == Merge {
+		m.Merge, m.MayMerge = PlannedMerge{Lower: decision.Lower, Upper: decision.Group}, false
+		return
+	}
 	if decision.Action == Split {
 		if decision.FirstSlot <= s.firstSlot || decision.FirstSlot > s.lastSlot {
 			m.t.Fatalf("decision %+v for the slots %d to %d", decision, s.firstSlot, s.lastSlot)
 		}
-		m.shards = append(m.shards, &modelShard{decision.FirstSlot, s.lastSlot, slices.Clone(s.nodes), map[uint32]int{}, m.step})
+		m.shards = append(m.shards, &modelShard{decision.FirstSlot, s.lastSlot, slices.Clone(s.nodes), map[uint32]int{}, m.step, m.step, true})
 		s.lastSlot = decision.FirstSlot - 1
 		m.splitCount++
 		return
@@ -176,6 +189,24 @@ func (m *model) applyDecision(decision Decision) {
 	} else {
 		m.leaderMoveCount++
 	}
+}
+
+// finishMerge replaces the shards of m.Merge once they are on the same nodes. The later shards get lower IDs.
+func (m *model) finishMerge() {
+	if m.Merge.Upper == 0 {
+		return
+	}
+	lower, upper := m.shards[m.Merge.Lower-1], m.shards[m.Merge.Upper-1]
+	if upper.firstSlot != lower.lastSlot+1 {
+		m.t.Fatalf("merge %+v of the slots up to %d and from %d", m.Merge, lower.lastSlot, upper.firstSlot)
+	}
+	if slices.ContainsFunc(upper.nodes, func(id uint32) bool { return !slices.Contains(lower.nodes, id) || m.step < lower.arrivalSteps[id] }) {
+		return
+	}
+	lower.lastSlot, lower.changeStep, lower.warmStep = upper.lastSlot, m.step, m.step
+	m.shards = slices.Delete(m.shards, int(m.Merge.Upper-1), int(m.Merge.Upper))
+	m.Merge, m.MayMerge = PlannedMerge{}, true
+	m.mergeCount++
 }
 
 func (m *model) checkIncomingCounts() {

@@ -840,3 +840,69 @@
   file: internal/ledger/shard/repeat_state.go
   original: "findPublishedVersion(record) > r.enforcedCatalogVersion"
   mutated: "false"
+- name: merge-freezes-with-undecided-transactions
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/shard/merge.go
+  original: "m.fragments.byID.Len() == 0 && len(m.fences.pending) == 0"
+  mutated: "len(m.fences.pending) == 0"
+- name: frozen-shard-serves
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/shard/merge.go
+  original: "s.slots.Contains(slot) && s.merges.phase < mergeFrozen"
+  mutated: "s.slots.Contains(slot) && s.merges.phase != mergeCombined"
+- name: merge-loses-final-packet
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/channel/retirement.go
+  original: "return append(packet, p.outbox[p.head:]...)"
+  mutated: "return packet"
+- name: merge-keeps-missed-handoffs
+  expected_violation: "liveness"
+  target: ledger
+  file: internal/ledger/shard/merged_state.go
+  original: "s.transactions.abortFragmentsOf(parent)"
+  mutated: "_ = parent"
+- name: merge-accepts-late-packets
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/shard/shard.go
+  original: "s.isUnreachable(source) {"
+  mutated: "s.isUnreachable(source) && false {"
+- name: merge-awaits-fences-of-parents
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/shard/split.go
+  original: "s.sessions.excuseShard(shardRange.Shard)"
+  mutated: "_ = shardRange"
+- name: merge-keeps-lower-fences
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/economy/merge.go
+  original: "draining: max(stored.draining, added.draining), revoked: min(stored.revoked, added.revoked)"
+  mutated: "draining: stored.draining, revoked: stored.revoked"
+- name: merge-loses-item-digest
+  expected_violation: "audit"
+  target: ledger
+  file: internal/ledger/economy/merge.go
+  original: "sum.Count+added.Count, sum.HashSum+added.HashSum"
+  mutated: "sum.Count, sum.HashSum"
+- name: merge-loses-late-rows
+  expected_violation: ""
+  target: ledger
+  file: internal/storage/store/slot_copy.go
+  original: "range source.changeTables {"
+  mutated: "range source.changeTables[:max(0, len(source.changeTables)-1)] {"
+- name: merge-keeps-outdated-books
+  expected_violation: ""
+  target: ledger
+  file: internal/ledger/market/merge.go
+  original: "writer.Set(key, value)"
+  mutated: "_ = value"
+- name: merge-loses-notifications
+  expected_violation: "neither its notification nor a gap"
+  target: ledger
+  file: internal/cluster/notification/merge.go
+  original: "slices.Concat(lower.notifications, upper.notifications)"
+  mutated: "slices.Clone(lower.notifications)"
