@@ -54,6 +54,7 @@ const (
 	ResponseItems ResponseKind = iota
 	ResponseOrders
 	ResponseRecords
+	ResponsePrices
 	responseKindCount
 )
 

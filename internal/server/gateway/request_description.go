@@ -19,9 +19,10 @@ const (
 
 // The sizes of the elements of a large response. A record has no useful bound, and few reach recordBytes.
 const (
-	itemBytes   = command.MaxAttributeBytes + 64
-	orderBytes  = command.MaxOrderMetadataBytes + 64
-	recordBytes = 8 << 10
+	itemBytes       = command.MaxAttributeBytes + 64
+	orderBytes      = command.MaxOrderMetadataBytes + 64
+	recordBytes     = 8 << 10
+	bestPricesBytes = 72
 )
 
 // The keys of commodities, for their orders and for their reads, lie in ranges that few accounts use. The books of a
@@ -109,6 +110,7 @@ func describeRead(description *admission.Request, read *meridianv1.Read) {
 	itemCount, hasOrders := 0, false
 	if book := read.GetBook(); book != nil {
 		description.Key, hasOrders = firstBookReadKey+uint64(book.Commodity), book.Account != 0 && len(book.OrderIds) == 0
+		setMaxResponse(description, admission.ResponsePrices, int(min(book.MarketLimit, command.MaxMarketPageSize))*bestPricesBytes)
 	}
 	for index, query := range read.GetAccounts() {
 		if index == 0 {
