@@ -77,6 +77,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s to %s.\n", describeBackup(manifest), options.Directory)
 		printCut(command, manifest)
+		printArchiveDependency(command, &backup.Backup{Manifest: manifest})
 		return nil
 	}
 	return command
@@ -92,6 +93,12 @@ func recordBackup(ctx context.Context, connection *connectionFlags, completeTime
 
 func describeBackup(manifest *meridianv1.BackupManifest) string {
 	return fmt.Sprintf("%d shards (%s) of cluster %s", len(manifest.Shards), humanize.IBytes(uint64(backup.SumBackupBytes(manifest))), manifest.ClusterId)
+}
+
+func printArchiveDependency(command *cobra.Command, described *backup.Backup) {
+	if described.NeedsArchive() {
+		fmt.Fprintln(command.OutOrStdout(), "Its old history is only in the nodes' redundant archive, which a restore needs too.")
+	}
 }
 
 func printCut(command *cobra.Command, manifest *meridianv1.BackupManifest) {

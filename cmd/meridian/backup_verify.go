@@ -21,7 +21,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/node"
 )
 
-// minTrialBytesPerSecond is the rate below which the temporary cluster's copy of the backup counts as hung.
+// minTrialBytesPerSecond is the rate below which the temporary cluster's copy of the backup, or its audit, counts as hung.
 const minTrialBytesPerSecond = 1 << 20
 
 // backupVerifyFlags holds the flags of `meridian backup verify`.
@@ -101,6 +101,7 @@ func verifyDirectory(command *cobra.Command, directory string) (*backup.Backup, 
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", describeBackup(source.Manifest))
 	printCut(command, source.Manifest)
+	printArchiveDependency(command, source)
 	return source, nil
 }
 
@@ -170,6 +171,9 @@ func auditRestore(command *cobra.Command, source *backup.Backup, directory strin
 		defer stop()
 		timeout := sandboxStartTimeout + time.Duration(backup.SumBackupBytes(source.Manifest)/minTrialBytesPerSecond)*time.Second
 		if err = waitForSandbox(ctx, directory, timeout); err == nil {
+			// The audit of an inconsistent cut waits for transactions that are never decided.
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			// The environment may name another cluster.
 			report, err = runAudit(ctx, &connectionFlags{addresses: []string{options.ClientAddress}, credentialsPath: clusterdir.GetCredentialPath(directory, "operator")})
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path"
 	"path/filepath"
@@ -267,4 +268,27 @@ func ReplaceIncrements(ctx context.Context, location string, listed *meridianv1.
 		FormatVersion: formatVersion, ClusterId: point.ClusterID, Cuts: cuts, CompleteTime: point.base.getTime() - 1, Credentials: listed,
 	})
 	return err
+}
+
+// RemoveEntries rewrites the increments without the entries that contain marker, but with valid digests.
+func RemoveEntries(ctx context.Context, location string, marker []byte) error {
+	return editIncrements(ctx, location, func(increment *meridianv1.BackupIncrement) {
+		for _, log := range increment.Logs {
+			if slices.ContainsFunc(log.Entries, func(entry *meridianv1.LogEntry) bool { return bytes.Contains(entry.Data, marker) }) {
+				log.AfterIndex, log.Entries = log.LastIndex, nil
+			}
+		}
+	})
+}
+
+// ReplaceShard gives the backup in directory the files of the shard at index from the one in sourceDirectory, with a valid manifest.
+func ReplaceShard(directory, sourceDirectory string, index int) error {
+	edited, err := Open(directory)
+	source, sourceError := Open(sourceDirectory)
+	if err = errors.Join(err, sourceError); err != nil {
+		return err
+	}
+	edited.Manifest.Shards[index] = source.Manifest.Shards[index]
+	id := source.Manifest.Shards[index].Cut.Shard
+	return errors.Join(os.RemoveAll(getShardDirectory(directory, id)), os.Rename(getShardDirectory(sourceDirectory, id), getShardDirectory(directory, id)), writeManifest(directory, edited.Manifest))
 }

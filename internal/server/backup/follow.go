@@ -18,7 +18,7 @@ import (
 
 const (
 	// DefaultBaseInterval is the default of FollowOptions.BaseInterval, and fullBaseInterval that for bases that are not incremental.
-	DefaultBaseInterval = 15 * time.Minute
+	DefaultBaseInterval = 10 * time.Minute
 	fullBaseInterval    = 6 * time.Hour
 	// DefaultScrubBytesPerSecond is the usual FollowOptions.ScrubBytesPerSecond.
 	DefaultScrubBytesPerSecond = 32 << 20

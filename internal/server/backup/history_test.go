@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -188,7 +189,22 @@ func checkDeferredHistory(t *testing.T, location string) {
 		t.Errorf("a page of the hidden history has %d records, expected an error", len(response.History.GetRecords()))
 	}
 
+	// No replica can send its files now, which stops neither the sender nor the receiver.
+	rebuilt := restored.Nodes()[2]
+	requireNoError(t, errors.Join(rebuilt.Kill(), rebuilt.Wipe(), rebuilt.Restart()))
+	restored.waitUntil(func() error {
+		for _, node := range restored.Nodes() {
+			if log, _ := os.ReadFile(node.LogPath); regexp.MustCompile(`msg="[^"]*snapshot.*still being fetched`).Match(log) {
+				return nil
+			}
+		}
+		return errors.New("no snapshot has failed")
+	})
+	restored.mintMoney(historyAccount, 1)
+
 	restoreParts()
+	_, err = restored.WaitUntilHealthy(restored.ctx)
+	requireNoError(t, err)
 	restored.assertHistoryLength(2*oldCount + newCount)
 	// This backup reads whatever is not fetched yet.
 	laterBackup := restored.takeBackup()

@@ -1,11 +1,14 @@
 package backup_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
 func TestVerifyCommandNamesEachDamagedObject(t *testing.T) {
@@ -31,4 +34,44 @@ func TestVerifyCommandNamesEachDamagedObject(t *testing.T) {
 	flipBit(t, tables[0])
 	assertCommandFails(t, tables[0]+" is damaged", "backup", "verify", directory)
 	assertCommandFails(t, "not a complete backup", "backup", "verify", t.TempDir())
+}
+
+func TestVerifyCommandRestoresTheStoredBackups(t *testing.T) {
+	for _, release := range storedReleases {
+		for _, directory := range []string{release.backupDirectory, release.continuousDirectory} {
+			if workDirectory := t.TempDir(); directory != "" {
+				output, err := runCommand(t, "backup", "verify", directory, "--work-dir", workDirectory)
+				if left, _ := os.ReadDir(workDirectory); err != nil || !strings.Contains(output, "The backup restores") || len(left) > 0 {
+					t.Errorf("the verification of %s returned %v and left %v: %s", directory, err, left, output)
+				}
+			}
+		}
+	}
+}
+
+func TestVerifyCommandFindsWhatNoChecksumShows(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 2}), t.TempDir()
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	payment := client.NewTransaction(client.Party{Account: 1}, "fund").MintMoney(1, 1, 1).Request()
+	_, err := c.ledger.Call(c.ctx, payment)
+	requireNoError(t, err)
+	follower.stop()
+	requireNoError(t, backup.RemoveEntries(c.ctx, location, payment.GetAction().RequestId))
+
+	// In the other cluster, one shard holds money that the other has minted.
+	other := startCluster(t, localcluster.Options{ShardCount: 2})
+	other.mintMoney(1, 100)
+	for account := uint64(2); account < 10; account++ {
+		_, err := other.ledger.Call(other.ctx, client.NewTransaction(client.Party{Account: 1}, "trade").Pay(1, account, 1, 1).Request())
+		requireNoError(t, err)
+	}
+	directory := c.takeBackup()
+	requireNoError(t, backup.ReplaceShard(directory, other.takeBackup(), 1))
+	for verified, expected := range map[string]string{location: "the increments lack the entries", directory: "is not conserved"} {
+		if output, err := runCommand(t, "backup", "verify", "--checksums-only", verified); err != nil {
+			t.Fatalf("the checksums of %s have error %v: %s", verified, err, output)
+		}
+		assertCommandFails(t, expected, "backup", "verify", verified)
+	}
 }
