@@ -650,6 +650,36 @@
   file: internal/server/backup/planner.go
   original: "isExpired(base) && (base.isUsable() || base.State == stateCold)"
   mutated: "isExpired(base)"
+- name: retention-deletes-shared-parts
+  test: TestRetentionDeletesExactlyThePartsThatNoKeptBaseHas
+  file: internal/server/backup/garbage.go
+  original: "parts = excludeNames(parts, names)"
+  mutated: "_ = names"
+- name: retention-ignores-an-unreadable-manifest
+  test: TestRetentionKeepsThePartsOfABaseWhoseManifestItCannotRead
+  file: internal/server/backup/garbage.go
+  original: "parts = slices.DeleteFunc(parts, mayReferTo)"
+  mutated: "_ = parts"
+- name: part-deletion-skips-the-second-epoch-check
+  test: TestDelayedDeletionSparesTheParentOfALaterWriter
+  file: internal/server/backup/garbage.go
+  original: "r.deleteInEpoch(ctx, c, slices.Concat("
+  mutated: "r.deleteListedObjects(ctx, slices.Concat("
+- name: retention-ignores-holds
+  test: TestRetentionKeepsTheHeldPartsOfARestore
+  file: internal/server/backup/base_download.go
+  original: "parts = excludeNames(parts, names)"
+  mutated: "_ = names"
+- name: base-trusts-a-damaged-parent
+  test: TestBaseDoesNotInheritTheDamageOfItsParent
+  file: internal/server/backup/base_upload.go
+  original: "len(parts)), !parent.isVerified()"
+  mutated: "len(parts)), false"
+- name: fetch-ignores-the-digest
+  test: TestFileStaysAPlaceholderUntilItHasItsDigest
+  file: internal/storage/deferred/fetch.go
+  original: "actual != source.SHA256"
+  mutated: "actual == \"\""
 - name: checkpoint-omits-digest
   expected_violation: "reports digest"
   target: ledger
