@@ -33,10 +33,6 @@ const (
 	handoverDelay = 2 * time.Second
 	// concurrentTransferCount shards are transferred at a time.
 	concurrentTransferCount = 4
-	// slowDiskRateDivisor divides a limited transfer rate while the backup's disk is slow.
-	slowDiskRateDivisor = 2
-	// maxCatchUpTime is how much of a stall a limited transfer makes up for at full speed.
-	maxCatchUpTime = 100 * time.Millisecond
 )
 
 // Options configures Cluster.BackUp.
@@ -133,9 +129,8 @@ func (c *Cluster) copyLeaders(ctx context.Context, output transfer) (*meridianv1
 		return nil, fmt.Errorf("cut the shards: %w", err)
 	}
 	defer current.cancel(nil)
-	transferCount := min(concurrentTransferCount, len(current.streams))
-	output.bytesPerSecond /= int64(transferCount)
-	return current.manifest, current.runOnShards(transferCount, func(index int) error { return current.transferShard(index, output) })
+	limiter := &rateLimiter{bytesPerSecond: output.bytesPerSecond, isOutputSlow: output.isOutputSlow}
+	return current.manifest, current.runOnShards(concurrentTransferCount, func(index int) error { return current.transferShard(index, output, limiter) })
 }
 
 // runOnShards calls run for each shard. The first error cancels the others' streams.
@@ -266,7 +261,7 @@ func indexChannelCounts(cuts []*meridianv1.ShardCut) map[[2]uint32]*meridianv1.C
 	return counts
 }
 
-func (a *attempt) transferShard(index int, options transfer) error {
+func (a *attempt) transferShard(index int, options transfer, limiter *rateLimiter) error {
 	shard := a.manifest.Shards[index]
 	output := options.newWriter(shard.Cut.Shard)
 	defer output.abandonFile()
@@ -275,7 +270,7 @@ func (a *attempt) transferShard(index int, options transfer) error {
 		request.OmittedIndexes = output.(*partWriter).omitStoredFiles(a.exports[index].Files)
 	}
 	a.sendRequest(index, request)
-	for nextPartTime := time.Now(); ; {
+	for {
 		reply, err := a.receiveReply(index)
 		if errors.Is(err, io.EOF) {
 			shard.Files, err = output.finish()
@@ -287,14 +282,6 @@ func (a *attempt) transferShard(index int, options transfer) error {
 		if err != nil {
 			return err
 		}
-		if options.bytesPerSecond <= 0 {
-			continue
-		}
-		interval := time.Duration(len(reply.Data)) * time.Second / time.Duration(options.bytesPerSecond)
-		if options.isOutputSlow != nil && options.isOutputSlow() {
-			interval *= slowDiskRateDivisor
-		}
-		nextPartTime = nextPartTime.Add(max(interval, time.Since(nextPartTime)-maxCatchUpTime))
-		time.Sleep(time.Until(nextPartTime))
+		limiter.waitForBytes(len(reply.Data))
 	}
 }
