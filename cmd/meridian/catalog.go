@@ -55,8 +55,8 @@ func newCatalogPublishCommand() *cobra.Command {
 			})
 		}
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Version %d, with %d rules for item types and %d for currencies, %s.\n",
-				catalog.Version, len(catalog.ItemTypes), len(catalog.Currencies), result)
+			fmt.Fprintf(command.OutOrStdout(), "Version %d, with %d rules for item types, %d for currencies and %d for markets, %s.\n",
+				catalog.Version, len(catalog.ItemTypes), len(catalog.Currencies), len(catalog.Markets), result)
 		}
 		return err
 	}
