@@ -53,7 +53,8 @@ func newRootCommand() *cobra.Command {
 			newCatalogCommand(), newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
 		}},
 		{"Support:", append(newSupportCommands(),
-			newRevokeLeaseCommand(), newInspectCommand(), newNotificationsCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},
+			newRevokeLeaseCommand(), newInspectCommand(), newNotificationsCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand(),
+			newCorrectionCommand())},
 		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -45,7 +45,8 @@ func (t *Tally) AddRecord(record *meridianv1.TransactionRecord, direction Direct
 			meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED, meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED,
 			meridianv1.EffectType_EFFECT_TYPE_BOOK_FEES_SET, meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED, meridianv1.EffectType_EFFECT_TYPE_ORDER_CANCELLED, meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
 			meridianv1.EffectType_EFFECT_TYPE_ORDER_REDUCED, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, meridianv1.EffectType_EFFECT_TYPE_BOOK_HALTED,
-			meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED, meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED:
+			meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED, meridianv1.EffectType_EFFECT_TYPE_EXPIRY_REPORTED,
+			meridianv1.EffectType_EFFECT_TYPE_CATALOG_PUBLISHED, meridianv1.EffectType_EFFECT_TYPE_CATALOG_ENFORCED:
 			// These change no total.
 		}
 	}

@@ -936,3 +936,13 @@
   file: internal/cluster/notification/merge.go
   original: "slices.Concat(lower.notifications, upper.notifications)"
   mutated: "slices.Clone(lower.notifications)"
+- name: correct-beyond-the-review
+  test: TestCorrections
+  file: internal/admin/correction/apply.go
+  original: "[]*big.Int{remaining, dueAmount}"
+  mutated: "[]*big.Int{dueAmount}"
+- name: correct-a-completed-step
+  test: TestCorrections
+  file: internal/admin/correction/changes.go
+  original: "[stored.PlanTimestamp] = stored.IsLast;"
+  mutated: "[stored.PlanTimestamp] = false;"

@@ -1,0 +1,237 @@
+package correction
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/tickets"
+)
+
+const kindCorrection = "correction"
+
+// metadata is that of a correction's transaction, in JSON.
+type metadata struct {
+	Ticket    tickets.ID      `json:"ticket"`
+	Selection storedSelection `json:"selection"`
+	// PlanTimestamp identifies the plan. IsLast is true if the transaction completes its step.
+	PlanTimestamp int64 `json:"plan,string"`
+	IsLast        bool  `json:"last"`
+}
+
+func (t *trace) encodeMetadata(planTimestamp int64, isLast bool) []byte {
+	encoded, _ := json.Marshal(metadata{t.ticket, t.selection.makeStoredSelection(), planTimestamp, isLast}) // It has only numbers and strings.
+	return encoded
+}
+
+// parseCorrection tells a correction from a game's transaction of the same kind.
+func parseCorrection(record *meridianv1.TransactionRecord) (parsed metadata, isCorrection bool) {
+	if record.Kind != kindCorrection || record.Operator == "" || record.Session != nil {
+		return metadata{}, false
+	}
+	stored := new(metadata)
+	err := json.Unmarshal(record.Metadata, stored)
+	return *stored, err == nil && stored.Selection.StartTimestamp != 0
+}
+
+type changeType uint8
+
+const (
+	changeBurn changeType = iota
+	changeWallet
+	changeRestoration
+)
+
+// changeKey is the subject of a change of one account. asset is an item type or a currency.
+type changeKey struct {
+	changeType changeType
+	asset      uint32
+	attributes string
+}
+
+// changes holds the units to burn and to restore, and the signed changes of the wallets, of one account.
+type changes map[changeKey]*big.Int
+
+func (c changes) addAmount(key changeKey, amount *big.Int) {
+	total := getOrCreate(c, key)
+	total.Add(total, amount)
+}
+
+// getAmount returns the amount of key, limited to what one operation can have.
+func (c changes) getAmount(key changeKey) int64 {
+	switch amount := c[key]; {
+	case amount == nil:
+		return 0
+	case amount.IsInt64():
+		return max(amount.Int64(), -math.MaxInt64)
+	default:
+		return int64(amount.Sign()) * math.MaxInt64
+	}
+}
+
+// accountCorrections is what the corrections of the trace's ticket have done to one account.
+type accountCorrections struct {
+	transactionCount int
+	total            changes
+	// byPlan and completedPlans are indexed by the plan's timestamp.
+	byPlan         map[int64]changes
+	completedPlans map[int64]bool
+}
+
+// applyCorrection applies a correction of any ticket. One ticket owns each faulty mint, and its selection only grows. Otherwise what
+// is due, the whole correction minus the ticket's earlier ones, would take something twice or give it back.
+func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
+	edit.isOwnCorrection = stored.Ticket == t.ticket
+	selection, _ := json.Marshal(stored.Selection) // It was decoded from JSON.
+	if edit.isOwnCorrection && !t.selection.includes(&stored.Selection) {
+		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones", t.ticket, selection)
+	} else if !edit.isOwnCorrection && t.selection.mayOverlap(&stored.Selection) {
+		return fmt.Errorf("ticket %q has corrected the selection %s, which may have the same mints: use that ticket, or flags that exclude them", stored.Ticket, selection)
+	}
+	if err := edit.applyEffects(ctx); err != nil {
+		return err
+	}
+	for _, burned := range edit.inputs {
+		for _, corrected := range burned.lots {
+			if counts := getOrCreate(t.flows, burned.itemType); edit.isOwnCorrection {
+				addInt64(&counts.corrected, corrected.quantity)
+				addInt64(&corrected.origin.correctedQuantity, corrected.quantity)
+			} else {
+				addInt64(&counts.correctedElsewhere, corrected.quantity)
+			}
+		}
+	}
+	if edit.isOwnCorrection {
+		t.recordCorrection(edit.record, stored)
+	}
+	return nil
+}
+
+func (t *trace) recordCorrection(record *meridianv1.TransactionRecord, stored metadata) {
+	applied := getOrCreate(t.corrections, record.Actor)
+	if applied.transactionCount++; applied.total == nil {
+		applied.total, applied.byPlan, applied.completedPlans = changes{}, map[int64]changes{}, map[int64]bool{}
+	}
+	if applied.completedPlans[stored.PlanTimestamp] = stored.IsLast; applied.byPlan[stored.PlanTimestamp] == nil {
+		applied.byPlan[stored.PlanTimestamp] = changes{}
+	}
+	for _, effect := range record.Effects {
+		key, amount := changeKey{changeType: changeWallet, asset: effect.Currency}, effect.Amount
+		switch effect.Type {
+		case moneyMinted:
+		case moneyBurned:
+			amount = -amount
+		case itemBurned:
+			key, amount = changeKey{changeType: changeBurn, asset: effect.ItemType}, effect.Quantity
+		case itemMinted:
+			key, amount = changeKey{changeRestoration, effect.ItemType, string(effect.Attributes)}, effect.Quantity
+		default:
+			continue
+		}
+		applied.total.addAmount(key, big.NewInt(amount))
+		applied.byPlan[stored.PlanTimestamp].addAmount(key, big.NewInt(amount))
+	}
+}
+
+// reversal computes what is due to each account, from the units that are burned or will be, back to their mints.
+type reversal struct {
+	*trace
+	// undone counts the units of each origin whose past is to be reversed.
+	undone map[*origin]*big.Int
+	due    map[uint64]changes
+}
+
+func (r *reversal) addChange(account uint64, key changeKey, amount *big.Int) {
+	if r.due[account] == nil {
+		r.due[account] = changes{}
+	}
+	r.due[account].addAmount(key, amount)
+}
+
+func (r *reversal) addMoney(wallet walletKey, amount *big.Int) {
+	r.addChange(wallet.account, changeKey{changeType: changeWallet, asset: wallet.currency}, amount)
+}
+
+func (r *reversal) undoUnits(source *origin, quantity *big.Int) {
+	total := getOrCreate(r.undone, source)
+	total.Add(total, quantity)
+}
+
+// computeDueChanges returns the changes that complete the correction: all that it needs, minus what the ticket has applied.
+func (t *trace) computeDueChanges(ctx context.Context) (map[uint64]changes, error) {
+	r := reversal{trace: t, undone: map[*origin]*big.Int{}, due: map[uint64]changes{}}
+	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
+		r.addChange(account, changeKey{changeType: changeBurn, asset: itemType}, big.NewInt(held.Quantity))
+		for _, faulty := range units.lots {
+			r.undoUnits(faulty.origin, big.NewInt(faulty.quantity))
+		}
+	})
+	for _, source := range slices.Backward(t.derivedOrigins) {
+		quantity := &source.correctedQuantity
+		if held := r.undone[source]; held != nil {
+			quantity = held.Add(held, quantity)
+		}
+		if source.sale != nil {
+			r.reverseSale(source.sale, quantity)
+		} else if err := r.reverseCraft(ctx, source.craft, quantity); err != nil {
+			return nil, err
+		}
+	}
+	for wallet, amount := range t.mintedMoney {
+		r.addMoney(wallet, new(big.Int).Neg(amount))
+	}
+	for account, applied := range t.corrections {
+		for key, amount := range applied.total {
+			if key.changeType != changeBurn {
+				r.addChange(account, key, new(big.Int).Neg(amount))
+			}
+		}
+	}
+	return r.due, nil
+}
+
+// reverseSale refunds the buyer of quantity units, and charges the seller's proceeds back.
+func (r *reversal) reverseSale(sold *sale, quantity *big.Int) {
+	if quantity.Sign() == 0 {
+		return
+	}
+	r.undoUnits(sold.previous, quantity)
+	r.addMoney(walletKey{sold.buyer, sold.currency}, getShare(sold.value, quantity, big.NewInt(sold.quantity)))
+	r.addMoney(walletKey{sold.seller, sold.currency}, getShare(sold.fee-sold.value, quantity, big.NewInt(sold.quantity)))
+}
+
+// reverseCraft reverses the share of made that quantity is of its outputs. Without outputs, it reverses the faulty share of its inputs.
+func (r *reversal) reverseCraft(ctx context.Context, made *craft, quantity *big.Int) error {
+	total := &made.outputQuantity
+	if total.Sign() == 0 {
+		quantity, total = new(big.Int), new(big.Int)
+		for _, burned := range made.inputs {
+			addInt64(quantity, burned.getFaultyQuantity())
+			addInt64(total, burned.quantity)
+		}
+	}
+	for _, change := range made.moneyChanges {
+		r.addMoney(change.walletKey, getShare(-change.amount, quantity, total))
+	}
+	hasOutputs := total == &made.outputQuantity
+	if !hasOutputs {
+		quantity = total
+	}
+	for _, burned := range made.inputs {
+		for _, faulty := range burned.lots {
+			r.undoUnits(faulty.origin, getShare(faulty.quantity, quantity, total))
+		}
+		if restored := getShare(burned.quantity-burned.getFaultyQuantity(), quantity, total); hasOutputs && restored.Sign() > 0 {
+			attributes, err := r.findAttributes(ctx, burned.itemID, made.position)
+			if err != nil {
+				return err
+			}
+			r.addChange(burned.account, changeKey{changeRestoration, burned.itemType, attributes}, restored)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package correction
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// testCase has its own accounts, item types and ticket in a shared cluster. Each account starts with 10,000.
+type testCase struct {
+	*testWorld
+	first, second, third uint64
+	ore, ship, blueprint uint32
+	selection            Selection
+}
+
+func TestCorrections(t *testing.T) {
+	world := startWorld(t)
+	var index uint32
+	for name, run := range map[string]func(*testCase){
+		"clean units leave a stack first":                     checkCleanUnitsLeaveFirst,
+		"a chain of sales is reversed":                        checkSalesAreReversed,
+		"a craft returns its clean inputs and its cargo":      checkCraftIsReversed,
+		"a sale to a vendor and minted money are charged":     checkMoneyIsChargedBack,
+		"no repeat, older plan or other ticket applies twice": checkAtMostOnce,
+		"a step is bounded by the review and by what is due":  checkStepIsBounded,
+		"two incidents share a stack, and one of them grows":  checkIncidentsShareAStack,
+		"a large step takes several transactions":             checkLargeStep,
+	} {
+		index += 10
+		t.Run(name, func(t *testing.T) {
+			c := &testCase{testWorld: &testWorld{t, world.cluster, world.operator}, ore: index, ship: index + 1, blueprint: index + 2}
+			c.first, c.second, c.third = uint64(index), uint64(index+1), uint64(index+2)
+			c.selection = Selection{StartTimestamp: c.mintFunds(10_000, c.first, c.second, c.third), Reasons: []uint32{faultyReason + index}, CraftKinds: []string{"craft", "vendor"}}
+			run(c)
+		})
+	}
+	world.auditSupply()
+}
+
+func (c *testCase) mintFaultyOre(account uint64, quantity int64) uint64 {
+	return c.mintStack(account, c.ore, quantity, c.selection.Reasons[0])
+}
+
+func (c *testCase) createOwnPlan() *Plan { return c.createPlan(c.Name(), c.selection) }
+
+// expectState requires the ore and the balance of the three accounts, as "ORE/BALANCE" each.
+func (c *testCase) expectState(expected string) {
+	c.Helper()
+	var actual []string
+	for _, account := range []uint64{c.first, c.second, c.third} {
+		actual = append(actual, fmt.Sprintf("%d/%d", c.countUnits(account, c.ore), c.getBalance(account)))
+	}
+	if strings.Join(actual, " ") != expected {
+		c.Fatalf("the accounts have %v, expected %s", actual, expected)
+	}
+}
+
+func (c *testCase) placeOrder(account uint64, side meridianv1.Side, itemID uint64, quantity, price int64) *meridianv1.ActionResult {
+	return c.call(client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: c.ore, Side: side, ItemId: itemID, Quantity: quantity, Price: price})).Action
+}
+
+func checkCleanUnitsLeaveFirst(c *testCase) {
+	stock := c.mintStack(c.first, c.ore, 1000, 0)
+	c.call(newTransaction(c.first, "loot").SetReason(c.selection.Reasons[0]).MintIntoStack(c.first, stock, client.Stack{Type: c.ore, Quantity: 100}).Request())
+	c.call(newTransaction(c.first, "gift").SplitItem(c.first, stock, 900, client.Destination{Account: c.second}).
+		SplitItem(c.first, stock, 130, client.Destination{Account: c.third}).Request())
+	c.call(newTransaction(c.first, "consume").BurnItem(c.first, stock, 20).Request())
+	c.call(newTransaction(c.first, "loot").MintIntoStack(c.first, stock, client.Stack{Type: c.ore, Quantity: 5}).Request())
+	plan := c.createOwnPlan()
+	if balance := plan.findBalance(c.ore); balance.InStacks != "80" || balance.Consumed != "20" || plan.ConsumingKinds["consume"] != "20" || len(plan.Steps) != 2 {
+		c.Fatalf("plan %+v, expected 80 units in two accounts and 20 consumed", plan)
+	}
+	c.applyPlan(plan)
+	c.expectState("5/10000 900/10000 100/10000")
+}
+
+func checkSalesAreReversed(c *testCase) {
+	c.placeOrder(c.first, meridianv1.Side_SIDE_SELL, c.mintFaultyOre(c.first, 150), 150, 10)
+	bought := c.placeOrder(c.second, meridianv1.Side_SIDE_BUY, 0, 100, 10).CreatedItemIds[0]
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, bought, client.Destination{Account: c.third}).Pay(c.third, c.second, 1, 2000).Request())
+	c.call(newTransaction(c.third, "consume").BurnItem(c.third, bought, 40).Request())
+	for deadline := time.Now().Add(time.Minute); c.getBalance(c.first) == 10_000 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond) // The seller's proceeds await their settlement.
+	}
+	if result := c.applyPlan(c.createOwnPlan()); result.CancelledOrderCount != 1 || len(result.Remainder.Steps) != 0 {
+		c.Fatalf("result %+v, expected one cancelled order and nothing due", result)
+	}
+	// The sales of the 40 consumed units stand: 400 minus a fee of 4, and 800.
+	c.expectState("0/10396 0/10400 0/9200")
+}
+
+func checkCraftIsReversed(c *testCase) {
+	c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: 1, ItemTypes: []*meridianv1.ItemTypeRule{{Type: c.blueprint, MaxStack: 1}, {Type: 1, LastType: c.blueprint - 1, Container: true}}}, ""))
+	defer c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: 2}, ""))
+	crafter, blueprint := client.Party{Account: c.first}, client.Stack{Type: c.blueprint, Quantity: 1, Attributes: []byte("runs=3")}
+	blueprints := c.call(client.NewLoot(crafter, blueprint, blueprint).Request()).Action.CreatedItemIds
+	ship := c.call(client.NewCraft(crafter, client.Craft{
+		Inputs: []client.Ingredient{
+			{ItemID: c.mintFaultyOre(c.first, 4), Quantity: 4}, {ItemID: c.mintStack(c.first, c.ore, 6, 0), Quantity: 6},
+			{ItemID: blueprints[0], Quantity: 1}, {ItemID: blueprints[1], Quantity: 1},
+		},
+		Outputs: []client.Stack{{Type: c.ship, Quantity: 1}}, Currency: 1, Fee: 50,
+	}).Request()).Action.CreatedItemIds[0]
+	c.call(newTransaction(c.first, "trade").MoveItem(c.first, ship, client.Destination{Account: c.second}).Pay(c.second, c.first, 1, 3000).Request())
+	c.call(newTransaction(c.second, "loot").MintItem(client.Stack{Type: c.ore, Quantity: 9}, client.Destination{Account: c.second, ContainerID: ship}).Request())
+	c.applyPlan(c.createOwnPlan())
+	c.expectState("6/10000 9/10000 0/10000")
+	if items := c.listItems(c.first); c.countUnits(c.second, c.ship) != 0 || len(items) != 3 || string(items[1].Attributes) != "runs=3" || items[2].Quantity != 1 {
+		c.Fatalf("the crafter has %v, expected the ore and two blueprints with their attributes, and the buyer no ship", items)
+	}
+}
+
+func checkMoneyIsChargedBack(c *testCase) {
+	faulty, clean := c.mintFaultyOre(c.first, 30), c.mintStack(c.first, c.ore, 70, 0)
+	c.call(newTransaction(c.first, "vendor").BurnStack(c.first, faulty).BurnStack(c.first, clean).MintMoney(c.first, 1, 1000).Request())
+	c.call(newTransaction(c.second, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.second, 1, 5000).Request())
+	c.call(newTransaction(c.second, "gift").Pay(c.second, c.third, 1, 13_000).Request())
+	plan := c.createOwnPlan()
+	if steps := c.applyPlan(plan).Remainder.Steps; len(steps) != 1 || steps[0].Wallets[0].Amount != -3000 {
+		c.Fatalf("the steps %+v are due, expected the 3000 that account %d lacked", steps, c.second)
+	}
+	c.mintFunds(4000, c.second)
+	c.applyPlan(plan)
+	c.expectState("0/10700 0/4000 0/23000")
+	c.applyPlan(c.createOwnPlan())
+	c.expectState("0/10700 0/1000 0/23000")
+}
+
+func checkAtMostOnce(c *testCase) {
+	stock := c.mintStack(c.second, c.ore, 500, 0)
+	faulty := c.mintFaultyOre(c.first, 100)
+	c.call(newTransaction(c.first, "trade").MoveItem(c.first, faulty, client.Destination{Account: c.second}).Pay(c.second, c.first, 1, 700).Request())
+	c.call(newTransaction(c.second, "stack").MergeItems(c.second, stock, faulty).Request())
+	plan, samePlan, otherTicket := c.createOwnPlan(), c.createOwnPlan(), c.createPlan("other", c.selection)
+	if result := c.applyPlan(plan); result.AppliedCount != 2 {
+		c.Fatalf("result %+v, expected two corrected accounts", result)
+	}
+	for _, repeated := range []*Plan{plan, samePlan} {
+		if result := c.applyPlan(repeated); result.AppliedCount != 0 || len(result.Remainder.Steps) != 0 {
+			c.Fatalf("result %+v, expected no change", result)
+		}
+	}
+	c.expectState("0/10000 500/10000 0/10000")
+	if _, err := Apply(c.Context(), c.operator, otherTicket, func(int64) {}); err == nil || !strings.Contains(err.Error(), "may have the same mints") {
+		c.Fatalf("error %v, expected the refusal of another ticket for the same mints", err)
+	}
+	c.selection.Kinds = []string{"loot"}
+	if _, err := CreatePlan(c.Context(), c.operator, c.Name(), c.selection, func(int64) {}); err == nil || !strings.Contains(err.Error(), "or wider ones") {
+		c.Fatalf("error %v, expected the refusal of a narrower selection under the ticket", err)
+	}
+}
+
+func checkIncidentsShareAStack(c *testCase) {
+	stock, reason := c.mintStack(c.first, c.ore, 500, 0), c.selection.Reasons[0]
+	for offset, quantity := range []int64{1, 20, 300} {
+		c.call(newTransaction(c.first, "loot").SetReason(reason+uint32(offset)).MintMoney(c.first, 1, quantity).
+			MintIntoStack(c.first, stock, client.Stack{Type: c.ore, Quantity: quantity}).Request())
+	}
+	c.applyPlan(c.createOwnPlan())
+	c.expectState("820/10320 0/10000 0/10000")
+	second := c.selection
+	second.Reasons = []uint32{reason + 1}
+	c.applyPlan(c.createPlan("second", second))
+	c.expectState("800/10300 0/10000 0/10000")
+	c.selection.Reasons = []uint32{reason, reason + 2}
+	c.applyPlan(c.createOwnPlan())
+	c.expectState("500/10000 0/10000 0/10000")
+}
+
+func checkStepIsBounded(c *testCase) {
+	moved := c.mintFaultyOre(c.first, 100)
+	c.mintFaultyOre(c.second, 100)
+	c.mintStack(c.first, c.ore, 500, 0)
+	plan := c.createOwnPlan()
+	plan.Steps[1].Burns[0].Quantity.getInt().SetInt64(25)
+	c.call(newTransaction(c.first, "gift").SplitItem(c.first, moved, 60, client.Destination{Account: c.third}).Request())
+	if steps := c.applyPlan(plan).Remainder.Steps; len(steps) != 2 {
+		c.Fatalf("the steps %+v are due, expected two", steps)
+	}
+	c.expectState("500/10000 75/10000 60/10000")
+}
+
+func checkLargeStep(c *testCase) {
+	for range 3 {
+		loot := newTransaction(c.first, "loot").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 1)
+		for range 700 {
+			loot.MintItem(client.Stack{Type: c.ore, Quantity: 1 << 62}, client.Destination{Account: c.first})
+		}
+		c.call(loot.Request())
+	}
+	plan := c.createOwnPlan()
+	if expected := "9684540638697514598400"; plan.findBalance(c.ore).InStacks != expected {
+		c.Fatalf("balances %+v, expected %s units", plan.Balances, expected)
+	}
+	if result := c.applyPlan(plan); result.AppliedCount != 1 || len(c.listItems(c.first)) != 0 {
+		c.Fatalf("result %+v and %d stacks, expected none", result, len(c.listItems(c.first)))
+	}
+	c.expectState("0/10000 0/10000 0/10000")
+}

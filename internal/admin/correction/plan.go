@@ -1,0 +1,261 @@
+package correction
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/dovetailforge/meridian/client"
+)
+
+// Plan is a correction for an operator to review. Its steps are upper bounds, which the operator may lower or delete.
+type Plan struct {
+	Ticket    string    `json:"ticket"`
+	ClusterID string    `json:"cluster_id"`
+	Selection Selection `json:"selection"`
+	// Timestamp is the instant that the plan describes, and identifies it.
+	Timestamp int64 `json:"timestamp,string"`
+	// MintCount counts the faulty mints, and TransactionCount all transactions from the selection's start to Timestamp.
+	MintCount        int64 `json:"mint_count"`
+	TransactionCount int64 `json:"transaction_count"`
+
+	Balances []Balance `json:"item_types"`
+	// MintedMoney has the total of the faulty mints of each currency.
+	MintedMoney map[uint32]string `json:"minted_money,omitempty"`
+	// ConsumingKinds has the faulty units that each kind of transaction has consumed.
+	ConsumingKinds map[string]string `json:"consuming_kinds,omitempty"`
+	Steps          []Step            `json:"steps"`
+}
+
+// Balance accounts for the faulty units of one item type: Minted plus Produced is the sum of the other totals, which are in decimal.
+type Balance struct {
+	ItemType uint32 `json:"item_type"`
+	Minted   string `json:"minted"`
+	// Produced units are the outputs of crafts with faulty inputs, and Crafted ones are those inputs.
+	Produced           string `json:"produced"`
+	InStacks           string `json:"in_stacks"`
+	InBooks            string `json:"in_books"`
+	Crafted            string `json:"crafted"`
+	Consumed           string `json:"consumed"`
+	Corrected          string `json:"corrected"`
+	CorrectedElsewhere string `json:"corrected_by_other_tickets"`
+}
+
+// Step is what a plan does to one account.
+type Step struct {
+	Account ID     `json:"account"`
+	Burns   []Burn `json:"burns,omitempty"`
+	// Wallets has refunds as positive amounts, and chargebacks as negative ones.
+	Wallets []WalletChange `json:"wallets,omitempty"`
+	// Restorations return the clean inputs of crafts whose outputs are burned.
+	Restorations []Restoration `json:"restorations,omitempty"`
+}
+
+// Burn is the faulty units of one item type in an account.
+type Burn struct {
+	ItemType uint32 `json:"item_type"`
+	Quantity *Total `json:"quantity"`
+	// Holdings says where they were. Apply finds them wherever they are in the account by then.
+	Holdings []Holding `json:"holdings,omitempty"`
+}
+
+// Total is a sum that may exceed 64 bits. JSON holds it as a string.
+type Total big.Int
+
+func (t *Total) getInt() *big.Int { return (*big.Int)(t) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t *Total) MarshalText() ([]byte, error) { return t.getInt().MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Total) UnmarshalText(text []byte) error {
+	if _, isValid := t.getInt().SetString(string(text), 10); !isValid || t.getInt().Sign() < 0 {
+		return fmt.Errorf("quantity %q is not a decimal number of at least 0", text)
+	}
+	return nil
+}
+
+// Holding is faulty units in a stack, in a sell order, or with neither ID in a payable.
+type Holding struct {
+	ItemID   ID    `json:"item_id,omitempty"`
+	OrderID  ID    `json:"order_id,omitempty"`
+	Quantity int64 `json:"quantity,string"`
+}
+
+// WalletChange is a signed amount.
+type WalletChange struct {
+	Currency uint32 `json:"currency"`
+	Amount   int64  `json:"amount,string"`
+}
+
+// Restoration is units to mint.
+type Restoration struct {
+	ItemType   uint32 `json:"item_type"`
+	Quantity   int64  `json:"quantity,string"`
+	Attributes []byte `json:"attributes,omitempty"`
+}
+
+// CreatePlan traces the mints of selection up to the present, and passes the timestamp that it has reached to reportProgress. The
+// plan omits what the ticket's earlier plans have done. It needs the reader role, and leaves ClusterID unset.
+func CreatePlan(ctx context.Context, ledger *client.Client, ticket string, selection Selection, reportProgress func(timestamp int64)) (*Plan, error) {
+	t, err := newTrace(ledger, ticket, selection)
+	if err == nil {
+		err = t.catchUp(ctx, reportProgress)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.buildPlan(ctx)
+}
+
+// visitHoldings calls visit for each stack, order and payable with faulty units, in no order.
+func (t *trace) visitHoldings(visit func(held Holding, account uint64, itemType uint32, units *holding)) {
+	for itemID, held := range t.stacks {
+		visit(Holding{ItemID: ID(itemID), Quantity: held.getFaultyQuantity()}, held.account, held.itemType, &held.holding)
+	}
+	for orderID, held := range t.orders {
+		_, commodity := held.book.Split()
+		visit(Holding{OrderID: ID(orderID), Quantity: held.getFaultyQuantity()}, held.account, commodity, &held.holding)
+	}
+	for key, payables := range t.payables {
+		_, commodity := key.book.Split()
+		for _, owed := range payables {
+			visit(Holding{Quantity: owed.quantity}, key.account, commodity, &owed.holding)
+		}
+	}
+}
+
+type holderKey struct {
+	account  uint64
+	itemType uint32
+}
+
+// listHoldings returns the holdings of each account and item type, by item ID and order ID.
+func (t *trace) listHoldings() map[holderKey][]Holding {
+	holdings := map[holderKey][]Holding{}
+	t.visitHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
+		holdings[holderKey{account, itemType}] = append(holdings[holderKey{account, itemType}], held)
+	})
+	for _, list := range holdings {
+		slices.SortFunc(list, func(left, right Holding) int {
+			return cmp.Or(cmp.Compare(left.OrderID, right.OrderID), cmp.Compare(left.ItemID, right.ItemID), cmp.Compare(left.Quantity, right.Quantity))
+		})
+	}
+	return holdings
+}
+
+func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
+	due, err := t.computeDueChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{
+		Ticket: string(t.ticket), Selection: t.selection, Timestamp: t.position.GetTimestamp(), MintCount: t.mintCount, TransactionCount: t.transactionCount,
+		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{},
+	}
+	holdings := t.listHoldings()
+	for _, account := range slices.Sorted(maps.Keys(due)) {
+		if step := buildStep(account, due[account], holdings); len(step.Burns)+len(step.Wallets)+len(step.Restorations) > 0 {
+			plan.Steps = append(plan.Steps, step)
+		}
+	}
+	mintedMoney := map[uint32]*big.Int{}
+	for wallet, amount := range t.mintedMoney {
+		total := getOrCreate(mintedMoney, wallet.currency)
+		plan.MintedMoney[wallet.currency] = total.Add(total, amount).String()
+	}
+	for kind, quantity := range t.consumingKinds {
+		plan.ConsumingKinds[kind] = quantity.String()
+	}
+	plan.Balances, err = t.computeBalances()
+	return plan, err
+}
+
+func (c changes) listKeys() []changeKey {
+	return slices.SortedFunc(maps.Keys(c), func(left, right changeKey) int {
+		return cmp.Or(cmp.Compare(left.changeType, right.changeType), cmp.Compare(left.asset, right.asset), cmp.Compare(left.attributes, right.attributes))
+	})
+}
+
+func buildStep(account uint64, due changes, holdings map[holderKey][]Holding) Step {
+	step := Step{Account: ID(account)}
+	for _, key := range due.listKeys() {
+		switch amount := due.getAmount(key); {
+		case key.changeType == changeWallet && amount != 0:
+			step.Wallets = append(step.Wallets, WalletChange{key.asset, amount})
+		case key.changeType == changeBurn:
+			step.Burns = append(step.Burns, Burn{key.asset, (*Total)(due[key]), holdings[holderKey{account, key.asset}]})
+		case key.changeType == changeRestoration && amount > 0:
+			step.Restorations = append(step.Restorations, Restoration{key.asset, amount, []byte(key.attributes)})
+		}
+	}
+	return step
+}
+
+// listChanges is the inverse of buildStep.
+func (s *Step) listChanges() changes {
+	listed := changes{}
+	for _, burn := range s.Burns {
+		listed.addAmount(changeKey{changeType: changeBurn, asset: burn.ItemType}, burn.Quantity.getInt())
+	}
+	for _, wallet := range s.Wallets {
+		listed.addAmount(changeKey{changeType: changeWallet, asset: wallet.Currency}, big.NewInt(wallet.Amount))
+	}
+	for _, restoration := range s.Restorations {
+		listed.addAmount(changeKey{changeRestoration, restoration.ItemType, string(restoration.Attributes)}, big.NewInt(restoration.Quantity))
+	}
+	return listed
+}
+
+// computeBalances fails unless each faulty unit is in exactly one total.
+func (t *trace) computeBalances() ([]Balance, error) {
+	inStacks, inBooks := map[uint32]*big.Int{}, map[uint32]*big.Int{}
+	t.visitHoldings(func(held Holding, _ uint64, itemType uint32, _ *holding) {
+		if held.ItemID != 0 {
+			addInt64(getOrCreate(inStacks, itemType), held.Quantity)
+		} else {
+			addInt64(getOrCreate(inBooks, itemType), held.Quantity)
+		}
+	})
+	balances := []Balance{}
+	for _, itemType := range slices.Sorted(maps.Keys(t.flows)) {
+		counts, stacked, booked := t.flows[itemType], getOrCreate(inStacks, itemType), getOrCreate(inBooks, itemType)
+		difference := new(big.Int).Add(&counts.minted, &counts.produced)
+		if difference.Sign() == 0 {
+			continue
+		}
+		for _, total := range []*big.Int{stacked, booked, &counts.crafted, &counts.consumed, &counts.corrected, &counts.correctedElsewhere} {
+			difference.Sub(difference, total)
+		}
+		if difference.Sign() != 0 {
+			return nil, fmt.Errorf("the trace does not account for %v faulty units of item type %d", difference, itemType)
+		}
+		balances = append(balances, Balance{
+			ItemType: itemType, Minted: counts.minted.String(), Produced: counts.produced.String(), InStacks: stacked.String(), InBooks: booked.String(),
+			Crafted: counts.crafted.String(), Consumed: counts.consumed.String(), Corrected: counts.corrected.String(), CorrectedElsewhere: counts.correctedElsewhere.String(),
+		})
+	}
+	return balances, nil
+}
+
+// WalletTotals is the sums of the positive and of the negative changes of one currency.
+type WalletTotals struct{ Refunds, Chargebacks big.Int }
+
+// SumWallets returns the totals of each currency that has a faulty mint, or that a step changes.
+func (p *Plan) SumWallets() map[uint32]*WalletTotals {
+	totals := map[uint32]*WalletTotals{}
+	for currency := range p.MintedMoney {
+		getOrCreate(totals, currency)
+	}
+	for _, step := range p.Steps {
+		for _, wallet := range step.Wallets {
+			sums := getOrCreate(totals, wallet.Currency)
+			addInt64(&sums.Refunds, max(wallet.Amount, 0))
+			addInt64(&sums.Chargebacks, max(-wallet.Amount, 0))
+		}
+	}
+	return totals
+}
