@@ -52,6 +52,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.WithOperations, "with-operations", false, "also follow the feed, archive the history, take a full and a continuous backup and poll the status")
 	flags.BoolVar(&options.WithContinuousBackup, "with-continuous-backup", false, "also keep a continuous backup, as --with-operations does")
 	flags.BoolVar(&options.WithNotifications, "with-notifications", false, "subscribe every instance, and measure the delay of its notifications")
+	flags.BoolVar(&options.WithCatalog, "with-catalog", false, "publish a catalog with a rule for each commodity")
 	flags.BoolVar(&f.json, "json", false, "print the report as one JSON object")
 	flags.IntVar(&f.nodeCount, "nodes", 0, "nodes of the local cluster (default: the workload's)")
 	flags.IntVar(&f.shardCount, "shards", 0, "shards of the local cluster (default: the workload's)")

@@ -106,7 +106,8 @@ func (s *incident) runPlayers(ctx context.Context, actionCount int64) {
 	for account := uint64(1); account <= playerCount; account++ {
 		players.Go(func() {
 			for ctx.Err() == nil && startedCount.Add(1) <= actionCount {
-				for ctx.Err() == nil && !s.tryAction(ctx, account) {
+				for isCommitted := false; !isCommitted && ctx.Err() == nil; {
+					isCommitted = s.tryAction(ctx, account)
 				}
 			}
 		})

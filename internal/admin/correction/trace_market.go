@@ -37,10 +37,12 @@ func (t *trace) applyMarketRecord(ctx context.Context, edit *stackEdit) error {
 		t.applyOrderEffect(effect, &goods, edit.record.Timestamp)
 	}
 	for _, effect := range edit.record.Effects {
-		if effect.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED {
+		switch effect.Type {
+		case meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED:
 			t.addPayable(effect, goods.takeUnits(effect.Quantity), edit.record.Timestamp)
-		} else if effect.Type == itemFromMarket {
+		case itemFromMarket:
 			edit.createStack(effect.ItemId, effect.Account, effect.ItemType, goods.takeUnits(effect.Quantity))
+		default:
 		}
 	}
 	if edit.updateOwners(); goods.quantity != 0 {

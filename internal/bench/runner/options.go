@@ -43,6 +43,8 @@ type Options struct {
 	WithContinuousBackup bool
 	// WithNotifications makes every instance subscribe.
 	WithNotifications bool
+	// WithCatalog publishes a catalog after the import.
+	WithCatalog bool
 
 	// LedgerCPUs and BotCPUs restrict the processes. By default the bots get a quarter of the machine.
 	LedgerCPUs, BotCPUs []int

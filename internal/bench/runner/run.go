@@ -110,7 +110,7 @@ func (r *run) execute(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	for _, phase := range []func(context.Context) error{
-		r.compareWorkloads, r.loadWorld, r.startContinuousBackup, r.startBots, r.applyLoad, r.target.waitUntilRecovered, r.stopContinuousBackup,
+		r.compareWorkloads, r.loadWorld, r.publishCatalog, r.startContinuousBackup, r.startBots, r.applyLoad, r.target.waitUntilRecovered, r.stopContinuousBackup,
 	} {
 		if err := phase(ctx); err != nil {
 			return nil, err
