@@ -92,10 +92,9 @@ func makePebbleOptions(options Options) *pebble.Options {
 	}
 	result.DisableAutomaticCompactions = options.Deterministic || options.IsBrief
 	result.DisableTableStats = options.Deterministic
-	if options.Deterministic {
-		// The default scheduler's goroutine outlives a failed Open, and would keep a whole simulation in memory.
-		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	}
+	// The default scheduler also starts compactions from a timer. Open would wait for one, which is paced and may take minutes. With one
+	// compaction at a time, the end of Open, of an ingestion and of the previous compaction suffice as triggers.
+	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}
