@@ -64,3 +64,33 @@ when a regional book is evicted or its header is written, and a resident book is
 | 3,000 | 196 µs | 49 µs |
 
 A price read first closes the expired orders of all the books that it covers. Each such book may need a load, so it counts as 256 orders toward the entry's bound.
+
+## Cost
+
+Instructions for one operation on a global book, from cachegrind, as the difference of two run lengths. "After" is 8ea9cd8 with only the new fields and the new key.
+
+| Benchmark | 8ea9cd8 | After |
+|---|---|---|
+| `BenchmarkOrders/HotBook` | 5,996 | 6,003 |
+| `BenchmarkCancelAndReplace` | 6,195 | 6,218 |
+
+`peak --scale 0.25 --stored-scale 0 --duration 15s` ran side by side with those binaries, and with a third whose compiler put every order into market 7, which the checker therefore did not verify.
+The machine had a load average near 90 on 32 cores, so only the numbers of one row compare. They are µs of the ledger's CPU for an action.
+
+| Round | 8ea9cd8 | After | All orders regional |
+|---|---|---|---|
+| 1 | 138.4 | 137.5 | 143.7 |
+| 2 | 116.7 | 118.4 | 116.8 |
+| 3 | 160.9 | 161.2 | no result |
+| 4 | 174.0 | 175.7 | 171.7 |
+
+The differences of -0.7% to +1.5% are within the noise. The run without a result ended with a dump of a node's goroutines, whose start was not kept, so its cause is unknown. Five later runs of such a binary ended normally.
+
+## Checks
+
+Each of five planted bugs was caught within 30 seeds. Half of the simulator's seeds trade in three markets. That choice comes from an ID that each seed draws anyway, so the other half kept their traffic.
+
+42 traces of two public matching engines' test suites (593 events, 5,161 fills) were replayed on a three-node cluster, each in markets 0 and 7 of the same commodity in turn. Every fill and every book agreed. Events that
+repeat an order ID were skipped, because the ledger assigns IDs. Three more traces need pro-rata allocation or another self-trade rule.
+
+The first version let admission count a read of best prices as a small response, although it can have 270 KiB. That was found by reading.
