@@ -1,34 +1,31 @@
 package store
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// slowOpenFiles delays an Open beyond the period of Pebble's default scheduler, and holds each compaction until isOpen is closed.
-type slowOpenFiles struct {
+// heldCompactionFiles holds each compaction until isOpen is closed.
+type heldCompactionFiles struct {
 	vfs.FS
 	isOpen, isCompacting chan struct{}
 }
 
-func (f slowOpenFiles) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f heldCompactionFiles) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionCategory {
 		select {
 		case f.isCompacting <- struct{}{}:
 		default:
 		}
 		<-f.isOpen
-	} else if strings.Contains(path, "temporary") {
-		time.Sleep(300 * time.Millisecond)
 	}
 	return f.FS.Create(path, category)
 }
 
 func TestOpenDoesNotWaitForADueCompaction(t *testing.T) {
-	files := slowOpenFiles{vfs.NewMem(), make(chan struct{}), make(chan struct{}, 1)}
+	files := heldCompactionFiles{vfs.NewMem(), make(chan struct{}), make(chan struct{}, 1)}
 	s, err := Open(Options{FS: files.FS, Directory: "rows", IsBrief: true})
 	for index := 0; index < l0CompactionThreshold && err == nil; index++ {
 		batch := NewBatch()

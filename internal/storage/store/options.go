@@ -92,9 +92,6 @@ func makePebbleOptions(options Options) *pebble.Options {
 	}
 	result.DisableAutomaticCompactions = options.Deterministic || options.IsBrief
 	result.DisableTableStats = options.Deterministic
-	// The default scheduler also starts compactions from a timer. Open would wait for one, which is paced and may take minutes. With one
-	// compaction at a time, the end of Open, of an ingestion and of the previous compaction suffice as triggers.
-	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}

@@ -48,7 +48,8 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	files, iterators := &pacedFiles{FS: manifestFiles{options.FS}, budget: options.Maintenance}, new(iteratorPool)
 	pebbleOptions := makePebbleOptions(options)
-	pebbleOptions.FS = files
+	gate := newCompactionGate()
+	pebbleOptions.FS, pebbleOptions.Experimental.CompactionScheduler = files, gate
 	// The event holds a mutex that closing an iterator needs. An idle iterator has no error.
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) {
 		files.endTurn()
@@ -70,7 +71,7 @@ func Open(options Options) (*Store, error) {
 	if err := verifySequenceNumbers(database, committedNumber); err != nil {
 		return nil, wrapError("open", options.Directory, errors.Join(err, database.Close()))
 	}
-	if options.Deterministic {
+	if gate.open(); options.Deterministic {
 		database.TestOnlyWaitForCleaning()
 	}
 	store := &Store{
