@@ -106,7 +106,7 @@ func (s *Server) exportFrozenState() {
 	}
 	// No checkpoint may replace the exported one meanwhile.
 	s.merge.hasExported, s.merge.slotCopy, s.isSplitting = true, nil, true
-	s.exportCheckpoint(parent.directory, s.history.ExportForCopying, func(_ replica.Checkpoint, err error) {
+	s.exportCheckpoint(parent.directory, s.history.ExportForMerging, func(_ replica.Checkpoint, err error) {
 		if parent.slotCopy != nil {
 			err, parent.shardRows = errors.Join(err, parent.slotCopy.Stop()), readShardRows(s.store)
 		}
