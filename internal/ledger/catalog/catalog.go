@@ -22,7 +22,14 @@ type ruleTable struct {
 	// lastIDs is ascending and ends with math.MaxUint32. rules[i] applies to the IDs above lastIDs[i-1] up to lastIDs[i].
 	lastIDs []uint32
 	rules   []Rule
+	// directIndexes has, for each low ID, an index in distinctRules. It replaces a search, which misses the CPU cache
+	// several times, with one load. It ends before the first ID whose rule does not fit distinctRules.
+	directIndexes []uint8
+	distinctRules []Rule
 }
+
+// maxDirectID bounds ruleTable.directIndexes to 128 KiB.
+const maxDirectID = 1<<17 - 1
 
 // undefinedRule restricts nothing but mints, so that the existing units of a removed type stay usable.
 var undefinedRule = Rule{MaxStack: math.MaxInt64, IsTransferable: true, IsContainer: true}
@@ -45,12 +52,31 @@ func (t *ruleTable) extendTo(last uint32, rule Rule) {
 }
 
 func (t *ruleTable) finish() {
-	if len(t.rules) > 0 {
-		t.extendTo(math.MaxUint32, undefinedRule)
+	if len(t.rules) == 0 {
+		return
 	}
+	for rangeIndex := 0; rangeIndex < len(t.rules) && len(t.directIndexes) <= maxDirectID; rangeIndex++ {
+		index := slices.Index(t.distinctRules, t.rules[rangeIndex])
+		if index < 0 && len(t.distinctRules) > math.MaxUint8 {
+			break
+		} else if index < 0 {
+			index, t.distinctRules = len(t.distinctRules), append(t.distinctRules, t.rules[rangeIndex])
+		}
+		for len(t.directIndexes) <= int(min(t.lastIDs[rangeIndex], maxDirectID)) {
+			t.directIndexes = append(t.directIndexes, uint8(index))
+		}
+	}
+	t.extendTo(math.MaxUint32, undefinedRule)
 }
 
 func (t *ruleTable) findRule(id uint32) Rule {
+	if uint(id) < uint(len(t.directIndexes)) {
+		return t.distinctRules[t.directIndexes[id]]
+	}
+	return t.searchRule(id)
+}
+
+func (t *ruleTable) searchRule(id uint32) Rule {
 	if len(t.rules) == 0 {
 		return Rule{MaxStack: math.MaxInt64, IsDefined: true, IsTransferable: true, IsContainer: true}
 	}

@@ -37,6 +37,21 @@ func TestRulesApplyToExactlyTheirRanges(t *testing.T) {
 	}
 }
 
+func TestRulesBeyondTheDirectTableAreFound(t *testing.T) {
+	for _, distinctCount := range []uint32{3, 256, 1000} {
+		var list []*meridianv1.ItemTypeRule
+		for itemType := uint32(2); itemType < maxDirectID+1000; itemType += 2 {
+			list = append(list, &meridianv1.ItemTypeRule{Type: itemType, MaxStack: int64(1 + itemType/2%distinctCount)})
+		}
+		rules := decodeItemRules(t, list...)
+		for _, expected := range list {
+			if rule := rules.FindItemRule(expected.Type); rule.MaxStack != expected.MaxStack || rules.FindItemRule(expected.Type+1).IsDefined {
+				t.Fatalf("with %d distinct rules, type %d has %+v or the next one is defined, expected %v", distinctCount, expected.Type, rule, expected)
+			}
+		}
+	}
+}
+
 func BenchmarkFindItemRule(b *testing.B) {
 	for _, typeCount := range []uint32{100, 50_000} {
 		var list []*meridianv1.ItemTypeRule
