@@ -576,7 +576,9 @@ func (x *RevokeCredentialRequest) GetId() uint64 {
 }
 
 type ListCredentialsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of an earlier list, from any node. If the list still has it, the response has no credentials.
+	KnownDigest   uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,9 +613,18 @@ func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *ListCredentialsRequest) GetKnownDigest() uint64 {
+	if x != nil {
+		return x.KnownDigest
+	}
+	return 0
+}
+
 type CredentialList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credentials   []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// A hash of the credentials that is never 0. Only a response to ListCredentials has it.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +664,13 @@ func (x *CredentialList) GetCredentials() []*Credential {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *CredentialList) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 var File_meridian_v1_credential_proto protoreflect.FileDescriptor
@@ -702,10 +720,12 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x18ReissueCredentialRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\")\n" +
 	"\x17RevokeCredentialRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
-	"\x16ListCredentialsRequest\"K\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\";\n" +
+	"\x16ListCredentialsRequest\x12!\n" +
+	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"c\n" +
 	"\x0eCredentialList\x129\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials*t\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest*t\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x11\n" +

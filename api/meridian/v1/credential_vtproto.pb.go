@@ -5,6 +5,7 @@
 package meridianv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -193,6 +194,7 @@ func (m *ListCredentialsRequest) CloneVT() *ListCredentialsRequest {
 		return (*ListCredentialsRequest)(nil)
 	}
 	r := new(ListCredentialsRequest)
+	r.KnownDigest = m.KnownDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,6 +211,7 @@ func (m *CredentialList) CloneVT() *CredentialList {
 		return (*CredentialList)(nil)
 	}
 	r := new(CredentialList)
+	r.Digest = m.Digest
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*Credential, len(rhs))
 		for k, v := range rhs {
@@ -496,6 +499,9 @@ func (this *ListCredentialsRequest) EqualVT(that *ListCredentialsRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.KnownDigest != that.KnownDigest {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -528,6 +534,9 @@ func (this *CredentialList) EqualVT(that *CredentialList) bool {
 				return false
 			}
 		}
+	}
+	if this.Digest != that.Digest {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1007,6 +1016,12 @@ func (m *ListCredentialsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownDigest))
+		i--
+		dAtA[i] = 0x9
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1039,6 +1054,12 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
 	}
 	if len(m.Credentials) > 0 {
 		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
@@ -1233,6 +1254,9 @@ func (m *ListCredentialsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.KnownDigest != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1248,6 +1272,9 @@ func (m *CredentialList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Digest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2316,6 +2343,16 @@ func (m *ListCredentialsRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ListCredentialsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownDigest", wireType)
+			}
+			m.KnownDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2401,6 +2438,16 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,8 +8,8 @@ import (
 )
 
 // maxCredentialCount bounds the credentials that are neither revoked nor expired. With that many records, the expired
-// ones are deleted.
-const maxCredentialCount = 20_000
+// ones are deleted. It allows 100,000 instances to replace theirs.
+const maxCredentialCount = 200_000
 
 // FindCredential returns the credential with id, or nil.
 func (s State) FindCredential(id uint64) *meridianv1.Credential {

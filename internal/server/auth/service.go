@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,7 +16,7 @@ import (
 type Registry interface {
 	// PutCredential durably stores credential under its Id. A revoked credential stays revoked.
 	PutCredential(ctx context.Context, credential *meridianv1.Credential) error
-	// ListCredentials returns all stored credentials, which the caller does not modify.
+	// ListCredentials returns all stored credentials, which nobody modifies afterwards.
 	ListCredentials(ctx context.Context) ([]*meridianv1.Credential, error)
 	// CatchUp returns once ListCredentials includes every change that was stored before the call, through any node.
 	CatchUp(ctx context.Context) error
@@ -30,6 +29,7 @@ type Service struct {
 	meridianv1.UnimplementedCredentialsServer
 	verifier *Verifier
 	registry Registry
+	listing  credentialListing
 }
 
 // NewService returns a service that signs with the authority of verifier.
@@ -124,23 +124,4 @@ func describeRegistryError(err error, format string, arguments ...any) error {
 		code = cause.Code()
 	}
 	return status.Errorf(code, "%s: %s", fmt.Sprintf(format, arguments...), cause.Message())
-}
-
-// ListCredentials returns the credentials in order of creation. It includes the revocations that only the node's shards
-// have, so a backup that asks a shard's leader after its cut gets every revocation that had succeeded.
-func (s *Service) ListCredentials(ctx context.Context, _ *meridianv1.ListCredentialsRequest) (*meridianv1.CredentialList, error) {
-	stored, err := s.registry.ListCredentials(ctx)
-	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "list credentials: %v", err)
-	}
-	listed := slices.SortedFunc(slices.Values(stored), func(left, right *meridianv1.Credential) int {
-		return cmp.Compare(left.CreateTime, right.CreateTime)
-	})
-	for index, credential := range listed {
-		if !credential.Revoked && s.verifier.isRevoked(credential.Id) {
-			listed[index] = credential.CloneVT()
-			listed[index].Revoked = true
-		}
-	}
-	return &meridianv1.CredentialList{Credentials: listed}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ const (
 // Cluster is an operator's direct access to the leaders of a cluster. It is safe for concurrent use.
 type Cluster struct {
 	credentials *client.Credentials
+	// knownList is the latest list of credentials from any node.
+	knownList atomic.Pointer[meridianv1.CredentialList]
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
@@ -87,7 +90,9 @@ func (c *Cluster) connect(address string) (_ node, err error) {
 	if c.detectors[address] == nil {
 		c.detectors[address] = newFailureDetector(connection)
 	}
-	return node{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection), detector: c.detectors[address]}, nil
+	return node{
+		address: address, connection: connection, client: meridianv1.NewBackupsClient(connection), detector: c.detectors[address], knownList: &c.knownList,
+	}, nil
 }
 
 // node is a connection to the client port of a node.
@@ -96,6 +101,7 @@ type node struct {
 	connection *grpc.ClientConn
 	client     meridianv1.BackupsClient
 	detector   *failureDetector
+	knownList  *atomic.Pointer[meridianv1.CredentialList]
 }
 
 // permanentError is an error that a retry cannot fix.

@@ -20,7 +20,12 @@ func (v *clusterView) collectCredentials(ctx context.Context, shardLeader node) 
 	if err != nil {
 		return nil, err
 	}
-	return mergeCredentials(listed, listCredentialsOfMajority(ctx, v.topologyHosts)), ctx.Err()
+	// Lists with one digest have the same elements.
+	others := slices.DeleteFunc(listCredentialsOfMajority(ctx, v.topologyHosts), func(other []*meridianv1.Credential) bool { return slices.Equal(other, listed) })
+	if len(others) == 0 {
+		return slices.Clone(listed), ctx.Err()
+	}
+	return mergeCredentials(append([][]*meridianv1.Credential{listed}, others...)...), ctx.Err()
 }
 
 // collectCredentialsAtAnyLeader calls collectCredentials once for each node that leads a shard, until that succeeds
@@ -66,8 +71,8 @@ func mergeCredentials(lists ...[]*meridianv1.Credential) []*meridianv1.Credentia
 	})
 }
 
-// listCredentialsOfMajority concatenates the lists of the first majority of hosts to answer, or of all that answer.
-func listCredentialsOfMajority(ctx context.Context, hosts []node) (listed []*meridianv1.Credential) {
+// listCredentialsOfMajority returns the lists of the first majority of hosts to answer, or of all that answer.
+func listCredentialsOfMajority(ctx context.Context, hosts []node) (lists [][]*meridianv1.Credential) {
 	ctx, cancel := context.WithTimeout(ctx, topologyHostTimeout)
 	defer cancel()
 	answers := make(chan []*meridianv1.Credential, len(hosts))
@@ -77,18 +82,28 @@ func listCredentialsOfMajority(ctx context.Context, hosts []node) (listed []*mer
 			answers <- credentials
 		}()
 	}
-	for pendingCount, answerCount := len(hosts), 0; pendingCount > 0 && answerCount <= len(hosts)/2; pendingCount-- {
+	for pendingCount := len(hosts); pendingCount > 0 && len(lists) <= len(hosts)/2; pendingCount-- {
 		if credentials := <-answers; len(credentials) > 0 {
-			listed = append(listed, credentials...)
-			answerCount++
+			lists = append(lists, credentials)
 		}
 	}
-	return listed
+	return lists
 }
 
+// listCredentials returns a list that the caller does not modify.
 func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
 	ctx, cancel := n.detector.newCallContext(ctx, callTimeout, topologyHostTimeout)
 	defer cancel()
-	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
-	return list.GetCredentials(), err
+	known := n.knownList.Load()
+	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{KnownDigest: known.GetDigest()})
+	switch {
+	case err != nil:
+		return nil, err
+	case list.Digest == 0: // The node is of an earlier release.
+	case list.Digest == known.GetDigest():
+		list = known
+	default:
+		n.knownList.Store(list)
+	}
+	return list.Credentials, nil
 }

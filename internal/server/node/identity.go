@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -103,11 +104,14 @@ func issueInitialCredentials(authority *auth.Authority, options InitOptions) (wr
 	}
 	token, credential, err := issueJoinToken(authority, options.JoinTokenLifetime)
 	return func() error {
-		errs := []error{durable.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n"))}
+		// A restore may write a file for each of 100,000 instances, whose syncs the file system can combine.
+		const concurrentWriteCount = 64
+		var group errgroup.Group
+		group.SetLimit(concurrentWriteCount)
 		for _, write := range writes {
-			errs = append(errs, write())
+			group.Go(write)
 		}
-		return errors.Join(errs...)
+		return errors.Join(durable.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n")), group.Wait())
 	}, append(credentials, credential), err
 }
 
