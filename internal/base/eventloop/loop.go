@@ -157,8 +157,10 @@ func (l *Loop) runCycles() {
 			l.backlogTime.Store(0)
 		}
 		switch {
+		case hasBacklog && l.afterReads != nil:
+			runtime.Gosched() // The goroutines that afterReads woke may have no other processor.
 		case hasBacklog:
-			runtime.Gosched()
+			// Yielding would give the loop one cycle for each time slice of the others, so the backlog would never end.
 		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:

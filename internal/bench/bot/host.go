@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -95,9 +96,13 @@ func (h *host) runTick() {
 	if h.startTime == 0 || elapsed < 0 || elapsed >= h.world.Duration || h.startupCount > 0 {
 		return
 	}
-	h.players.prefetchDrawnPlayers()
 	for _, source := range h.streams {
 		source.dueActions += source.ComputeRate(h.world.Rate, elapsed) * source.share * h.interval.Seconds()
+		// Most ticks of a small instance send nothing.
+		if source.dueActions >= 1 {
+			cpucache.Prefetch(h.client)
+			source.roster.prefetchDrawnPlayers()
+		}
 		for ; source.dueActions >= 1; source.dueActions -= h.drawArrivalGap() {
 			h.sendAction(source, workload.Kind(source.actions.Draw(h.random)))
 			for source.dueReads += source.ReadsPerAction; source.dueReads >= 1; source.dueReads-- {

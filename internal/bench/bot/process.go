@@ -240,12 +240,15 @@ func (p *process) turnWheel(ctx context.Context) {
 			cpucache.Prefetch(h)
 		}
 		for _, h := range slots[index] {
-			cpucache.Prefetch(h.client)
 			p.mutex.Lock()
 			p.tickTime = tickTime
+			pendingCount := h.pendingCount
 			h.runTick()
+			hasSubmitted := h.pendingCount != pendingCount
 			p.mutex.Unlock()
-			h.client.Flush()
+			if hasSubmitted {
+				h.client.Flush()
+			}
 			for len(p.rivals) > 0 {
 				removeAt(&p.rivals, 0).client.Flush()
 			}
