@@ -39,15 +39,17 @@ type Formats struct {
 	Checkpoint uint64
 	// Backup is the format_version of a backup's manifest and increments.
 	Backup uint32
+	// Base is the format_version of the manifest of a continuous backup's base.
+	Base uint32
 }
 
 var table = [released + 1]Formats{
-	1: {Protocol: 2, Entry: 2, Checkpoint: 2},                     // 6646bba
-	2: {Protocol: 3, Entry: 3, Checkpoint: 3, Backup: 1},          // a3c38c8
-	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2}, // 6d71639
-	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3}, // 3ff4562
-	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3}, // 1093685
-	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 4},
+	1: {Protocol: 2, Entry: 2, Checkpoint: 2},                              // 6646bba
+	2: {Protocol: 3, Entry: 3, Checkpoint: 3, Backup: 1, Base: 1},          // a3c38c8
+	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2, Base: 2}, // 6d71639
+	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3, Base: 3}, // 3ff4562
+	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3, Base: 3}, // 1093685
+	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3, Base: 4},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

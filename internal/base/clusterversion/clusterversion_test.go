@@ -9,7 +9,7 @@ func TestNoFormatDecreasesAndDataVersionRises(t *testing.T) {
 	for version := FirstRolling; version <= Latest; version++ {
 		previous, next := (version - 1).Formats(), version.Formats()
 		if next.Protocol < previous.Protocol || next.Entry < previous.Entry || next.Data <= previous.Data ||
-			next.Checkpoint < previous.Checkpoint || next.Backup < previous.Backup {
+			next.Checkpoint < previous.Checkpoint || next.Backup < previous.Backup || next.Base < previous.Base {
 			t.Errorf("version %d has the formats %+v after %+v, expected none lower and a higher Data", version, next, previous)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // Before incrementalFormatVersion, a base is a full copy. The files of each shard are concatenated, and cut into numbered parts.
 
 func (b base) getConcatenatedPartName(shard uint32, number int64) string {
-	return b.getPartName(fmt.Sprintf("shard-%d.%06d", shard, number))
+	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
 }
 
 func (b base) listConcatenatedParts() (parts []*meridianv1.BackupPart) {

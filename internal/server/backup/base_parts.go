@@ -18,16 +18,22 @@ import (
 // refers only to its own parts and to those of its parent. No name is ever written twice, so a deletion that was delayed
 // cannot hit a part that a later base has written. See journal/incremental-bases.md.
 
-// basePartBytes is the largest size of a part.
-const basePartBytes = 16 << 20
+const (
+	// basePartBytes is the largest size of a part.
+	basePartBytes = 16 << 20
+	// sharedPartPrefix starts the name of a part. An earlier release would delete one whose name starts with a position, with its owner.
+	sharedPartPrefix = "shared-"
+)
 
 func digestPart(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
-func (b base) getPartName(digest string) string { return path.Join(basePartDirectory, b.id+"."+digest) }
+func (b base) getPartName(digest string) string {
+	return path.Join(basePartDirectory, sharedPartPrefix+b.id+"."+digest)
+}
 
 // parsePartName also accepts the name of a manifest or of a concatenated part, whose digest is no digest.
 func parsePartName(name string) (ownerID, digest string) {
-	ownerID, digest, _ = strings.Cut(path.Base(name), ".")
+	ownerID, digest, _ = strings.Cut(strings.TrimPrefix(path.Base(name), sharedPartPrefix), ".")
 	return ownerID, digest
 }
 

@@ -110,7 +110,6 @@ func checksumIncrement(at position, content []byte) []byte {
 // the location may have a tail that the stored version lacks. Every object has its own digests, so a lost catalog, or
 // the absent one of an earlier release, is rebuilt from a listing.
 type catalog struct {
-	// FormatVersion is the highest of any object. It is stored before a base has it, since an earlier release would delete shared parts.
 	FormatVersion uint32 `json:"format_version"`
 	ClusterIdentity
 	// ReaderID is that of RetainLogsRequest.

@@ -118,7 +118,7 @@ func (r repository) verifyEpoch(c *catalog) error {
 // writeCatalog stores c as the next version, which only one command can create. The name of a deleted version can be
 // created again, so the write counts only if no later version exists afterwards.
 func (r repository) writeCatalog(c *catalog) error {
-	c.FormatVersion = max(c.FormatVersion, catalogFormatVersion)
+	c.FormatVersion = catalogFormatVersion
 	encoded, err := json.Marshal(c)
 	if err != nil {
 		return err
@@ -183,7 +183,6 @@ func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
 		if read, err := r.disableRetries().readBase(object); err == nil {
 			added.StartTime, added.EndTime = getTimeRange(listCuts(read.manifest))
 			added.WriteTime, added.ParentID = time.Unix(0, read.manifest.CompleteTime), read.manifest.ParentBaseId
-			c.FormatVersion = max(c.FormatVersion, read.manifest.FormatVersion)
 		}
 		c.addBase(added)
 	}

@@ -230,7 +230,6 @@ func (w *catalogWriter) appendIncrement(increment *meridianv1.BackupIncrement) (
 		added.State, added.VerifyTime = stateVerified, added.WriteTime
 	}
 	w.catalog.addIncrement(added)
-	w.catalog.FormatVersion = max(w.catalog.FormatVersion, increment.FormatVersion)
 	w.end = getChainEnd(increment)
 	return len(content), nil
 }

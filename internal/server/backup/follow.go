@@ -55,6 +55,8 @@ type source interface {
 	retainLogs(ctx context.Context, readerID uint64, end chainEnd)
 	recordBackup(ctx context.Context, completeTime time.Time)
 	copyBase(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error)
+	// getBaseFormatVersion returns 0 before the first readIncrement.
+	getBaseFormatVersion() uint32
 	readTime(ctx context.Context) int64
 }
 

@@ -113,8 +113,8 @@ func TestRestoreUsesTheIntactBases(t *testing.T) {
 
 	bases := old.listObjects(location, "bases")
 	getFirstPart := func(index int) string {
-		// The names of a base's own parts start with its ID.
-		paths, err := filepath.Glob(filepath.Join(location, "base-parts", strings.TrimSuffix(filepath.Base(bases[index].Name), "json")+"*"))
+		// The names of a base's own parts have its ID.
+		paths, err := filepath.Glob(filepath.Join(location, "base-parts", "shared-"+strings.TrimSuffix(filepath.Base(bases[index].Name), "json")+"*"))
 		requireNoError(t, err)
 		return paths[0]
 	}

@@ -94,9 +94,9 @@ func (r repository) excludeSharedParts(c *catalog, parts []archive.Object) []arc
 // mayReferTo reports whether the base of the record may have the part with name from another base.
 func (r record) mayReferTo(name string) bool {
 	at, _ := parsePosition(name)
-	// The record of a manifest that was found in a listing says nothing about its parent.
-	mayHaveParent := r.ParentID != "" || r.Checksum == nil && !r.isUnfinished()
-	return mayHaveParent && !at.isBefore(r.OldestOwner) && !r.First.isBefore(at)
+	// An earlier release drops ParentID and OldestOwner, and a record from a listing may lack them.
+	mayHaveParent := r.ParentID != "" || !r.isUnfinished()
+	return mayHaveParent && strings.HasPrefix(path.Base(name), sharedPartPrefix) && !at.isBefore(r.OldestOwner) && !r.First.isBefore(at)
 }
 
 // isGarbage reports whether name is that of a backup's object that has no record. Other files, such as those that a

@@ -310,13 +310,13 @@ func TestBasesAreFullCopiesWhileTheClusterCanBeRolledBack(t *testing.T) {
 		s.options.BaseInterval = 0
 		s.cluster.isRollbackPossible.Store(true)
 		s.stopAndRestore(s.runCommand(DefaultBaseInterval + time.Minute))
-		if c := s.readCatalog(); c.FormatVersion != catalogFormatVersion || len(c.Bases) != 1 || s.readBase(c.Bases[0]).isIncremental() {
-			s.Fatalf("the catalog has format %d and the bases %v, expected format 3 and one full copy", c.FormatVersion, c.Bases)
+		if c := s.readCatalog(); len(c.Bases) != 1 || s.readBase(c.Bases[0]).isIncremental() {
+			s.Fatalf("the bases are %v, expected one full copy", c.Bases)
 		}
 		s.cluster.isRollbackPossible.Store(false)
 		s.stopAndRestore(s.runCommand(DefaultBaseInterval + time.Minute))
-		if c := s.readCatalog(); c.FormatVersion != incrementalFormatVersion || len(c.Bases) != 3 || c.Bases[2].ParentID != c.Bases[1].BaseID {
-			s.Fatalf("the catalog has format %d and the bases %+v, expected format 4 and three, the last with a parent", c.FormatVersion, c.Bases)
+		if c := s.readCatalog(); len(c.Bases) != 3 || c.Bases[2].ParentID != c.Bases[1].BaseID {
+			s.Fatalf("the bases are %+v, expected three, the last with a parent", c.Bases)
 		}
 		s.assertVerifiedBasesAreIntact()
 	})

@@ -63,8 +63,8 @@ type logReader struct {
 	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
 	refreshTime time.Time
 	viewResults chan viewResult
-	// formatVersion is that of the last increment.
-	formatVersion uint32
+	// baseFormatVersion is the highest that the shards have allowed.
+	baseFormatVersion uint32
 	// notifications counts the calls of notify in progress.
 	notifications sync.WaitGroup
 }
@@ -115,8 +115,8 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 		return nil, err
 	}
 	// The position of an unavailable shard is nil, and has the lowest version.
-	r.formatVersion = max(r.formatVersion, selectFormatVersion(positions))
-	increment := &meridianv1.BackupIncrement{FormatVersion: r.formatVersion, ClusterId: r.view.ClusterID, Logs: slices.Concat(logs, retiredLogs)}
+	r.baseFormatVersion = max(r.baseFormatVersion, selectFormatVersion(positions))
+	increment := &meridianv1.BackupIncrement{FormatVersion: catalogFormatVersion, ClusterId: r.view.ClusterID, Logs: slices.Concat(logs, retiredLogs)}
 	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
 		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(increment.Logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
 			return nil, outage
@@ -388,6 +388,8 @@ func (r *logReader) copyBase(ctx context.Context, output transfer) (*meridianv1.
 	defer cluster.Close()
 	return cluster.copyShards(ctx, output)
 }
+
+func (r *logReader) getBaseFormatVersion() uint32 { return r.baseFormatVersion }
 
 // readTime returns the cluster's time, or 0 if no leader gives it.
 func (r *logReader) readTime(ctx context.Context) int64 {

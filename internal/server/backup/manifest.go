@@ -31,9 +31,10 @@ const (
 	minFormatVersion = 1
 	// From catalogFormatVersion on, a continuous backup has a catalog, and an increment may have cuts and lack the credentials.
 	catalogFormatVersion = 3
-	// From incrementalFormatVersion on, bases share their parts.
+	// From incrementalFormatVersion on, bases share their parts. The catalog and the increments keep catalogFormatVersion, so
+	// that an earlier release can still restore a time before its upgrade was finalized.
 	incrementalFormatVersion = 4
-	// formatVersion is the latest. selectFormatVersion returns the one to write.
+	// formatVersion is the latest. selectFormatVersion returns the one of a base.
 	formatVersion    = incrementalFormatVersion
 	manifestFileName = "manifest.json"
 )
@@ -102,7 +103,7 @@ func selectFormatVersion(cuts []*meridianv1.ShardCut) uint32 {
 	for _, cut := range cuts {
 		version = min(version, clusterversion.Version(cut.GetClusterVersion()))
 	}
-	return max(version, clusterversion.FirstRolling).Formats().Backup
+	return max(version, clusterversion.FirstRolling).Formats().Base
 }
 
 // verifyNodeVersions returns a permanent error if one of cuts is from a node whose release lacks the guarantees of catalogFormatVersion.

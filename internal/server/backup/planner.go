@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -106,12 +105,9 @@ func planStep(c *catalog, input planInput) (_ step, isDue bool) {
 
 // isBaseDue reports whether the newest base has failed, is too old, or does not lead to the last increment.
 func isBaseDue(c *catalog, input planInput) bool {
-	needed, defaultInterval := c.findRestoreSet(record.isUsable), DefaultBaseInterval
-	if c.FormatVersion < incrementalFormatVersion {
-		defaultInterval = fullBaseInterval
-	}
+	needed := c.findRestoreSet(record.isUsable)
 	// Bases at one position are not in the order of their times.
-	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= cmp.Or(input.baseInterval, defaultInterval)
+	return needed == nil || input.hasUploadFailed || needed[0].First != c.Bases[len(c.Bases)-1].First || input.now.Sub(needed[0].WriteTime) >= input.baseInterval
 }
 
 // selectParent returns the newest base whose manifest has been seen, or the zero value. An unusable one still has intact parts.

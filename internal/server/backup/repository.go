@@ -17,7 +17,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-// The directories of a repository. Except in catalogDirectory, the name of each object starts with a position.
+// The directories of a repository. Except in catalogDirectory, the name of each object starts with a position, or with sharedPartPrefix and one.
 const (
 	catalogDirectory   = "catalog"
 	incrementDirectory = "increments"
@@ -56,7 +56,7 @@ func (p *position) UnmarshalText(text []byte) (err error) {
 func (p position) getIncrementName() string { return path.Join(incrementDirectory, p.String()) }
 
 func parsePosition(objectName string) (parsed position, err error) {
-	_, err = fmt.Sscanf(path.Base(objectName), positionFormat, &parsed.chain, &parsed.sequence)
+	_, err = fmt.Sscanf(strings.TrimPrefix(path.Base(objectName), sharedPartPrefix), positionFormat, &parsed.chain, &parsed.sequence)
 	return parsed, err
 }
 

@@ -201,9 +201,6 @@ func (s *fakeSource) readIncrement(_ context.Context, end chainEnd) (*meridianv1
 	cut := getPresentCut()
 	log := &meridianv1.ShardLog{Shard: 1, AfterIndex: cut.Index - 1, LastIndex: cut.Index}
 	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: s.ClusterID, Logs: []*meridianv1.ShardLog{log}}
-	if s.isRollbackPossible.Load() {
-		increment.FormatVersion = catalogFormatVersion
-	}
 	if end == nil {
 		return increment, nil
 	}
@@ -229,6 +226,13 @@ func (s *fakeSource) copyBase(ctx context.Context, output transfer) (*meridianv1
 	return &meridianv1.BackupManifest{
 		FormatVersion: formatVersion, ClusterId: s.ClusterID, FormationId: s.FormationID, CompleteTime: shard.Cut.Time, Shards: []*meridianv1.ShardBackup{shard},
 	}, err
+}
+
+func (s *fakeSource) getBaseFormatVersion() uint32 {
+	if s.isRollbackPossible.Load() {
+		return catalogFormatVersion
+	}
+	return formatVersion
 }
 
 func (*fakeSource) updateView(context.Context) error             { return nil }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -53,7 +54,7 @@ type stepResult struct {
 func (r *stepRunner) startSteps(ctx context.Context) {
 	for ctx.Err() == nil {
 		input := planInput{
-			now: time.Now(), clusterTime: r.clusterTime, baseInterval: r.BaseInterval, retention: r.Retention,
+			now: time.Now(), clusterTime: r.clusterTime, baseInterval: r.getBaseInterval(), retention: r.Retention,
 			isChainOpen: r.writer.end != nil && r.writer.isTailKnown, isCurrent: !r.currentTime.IsZero(),
 			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0, hasWriteFailed: time.Since(r.writeFailureTime) < checkInterval,
 		}
@@ -72,6 +73,13 @@ func (r *stepRunner) startSteps(ctx context.Context) {
 			r.results <- stepResult{next.kind, apply, err, stepContext.Err() != nil}
 		}()
 	}
+}
+
+func (r *stepRunner) getBaseInterval() time.Duration {
+	if r.source.getBaseFormatVersion() < incrementalFormatVersion {
+		return cmp.Or(r.BaseInterval, fullBaseInterval)
+	}
+	return cmp.Or(r.BaseInterval, DefaultBaseInterval)
 }
 
 func (r *stepRunner) prepareWork(ctx context.Context, next step) stepWork {
@@ -142,7 +150,7 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 // prepareUpload records a base, and stores the catalog, so that no other command takes its parts for garbage.
 func (r *stepRunner) prepareUpload() stepWork {
 	c, written := r.writer.catalog, newBase(r.writer.catalog.getLast())
-	options := baseOptions{formatVersion: max(c.FormatVersion, catalogFormatVersion), bytesPerSecond: r.BaseBytesPerSecond, checks: &r.writer.checks}
+	options := baseOptions{formatVersion: max(r.source.getBaseFormatVersion(), catalogFormatVersion), bytesPerSecond: r.BaseBytesPerSecond, checks: &r.writer.checks}
 	if options.formatVersion >= incrementalFormatVersion {
 		options.parent = selectParent(c)
 	}
