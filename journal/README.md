@@ -134,6 +134,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [The state at one cut](state-export.md)
 - [Placement by load](placement-by-load.md)
 - [Sites](sites.md)
+- [Merges](merges.md)
 - [The pause of a split](split-pause.md)
 - [Rotating the authority](authority-rotation.md)
 - [Load balancers, proxies and advertised addresses](proxies-and-addresses.md)

@@ -41,8 +41,8 @@ core after 551 moves, where the mean was about 0.75.
 The leader reports its slots in 16 ranges of equal load, with a hot slot as a range by itself. The boundary nearest to the median is then also the one beside a hot slot, so one rule does both.
 
 A split cannot be undone, so most rules are against it. The leader needs an idle core. A command counts for at most 50 µs, or a shard that waits for a disk or a CPU would look busy. A split for
-balance needs a target that can take the half. And a node's replicas are limited, because hot keys that keep moving would cost two shards each, without end. Merges would lift that limit: they
-would be one more `Action`, planned last, for neighbours on the same nodes.
+balance needs a target that can take the half. And a node's replicas are limited, because hot keys that keep moving would cost two shards each, without end. [Merges](merges.md), which came later,
+free that limit after a day.
 
 `split-rate` exists because a split follows a burst only after seconds. It also lets the checker's light traffic drive real automatic splits under kills, partitions, an old disk and a continuous backup.
 
