@@ -73,8 +73,6 @@ const (
 	messageFenceBatch messageType = 27
 	// messageFenceBatchConfirmed returns those of them that were in force at once. Each of the others gets a messageFenceConfirmed.
 	messageFenceBatchConfirmed messageType = 28
-	messageRegistration        messageType = 250
-	messageRegistered          messageType = 251
 	// messageMergeRequest carries the slots of the upper parent of the Merge whose ID is its subject.
 	messageMergeRequest messageType = 30
 	// messageMergeAnswer answers that with whether the lower parent has frozen.
@@ -126,8 +124,6 @@ var messageRoles = [256]messageRole{
 	messageSlotMapVersion:      usesNoFragment,
 	messageSlotMapRequest:      usesNoFragment,
 	messageFenceBatch:          usesNoFragment,
-	messageRegistration:        usesNoFragment,
-	messageRegistered:          usesNoFragment,
 	messageFenceBatchConfirmed: usesNoFragment,
 	messageMergeRequest:        usesNoFragment,
 	messageMergeAnswer:         usesNoFragment,
@@ -190,10 +186,6 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		s.fences.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFenceConfirmed:
 		s.sessions.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
-	case messageRegistration:
-		s.sessions.handleRegistrations(source, readFenceBatch(source, &reader))
-	case messageRegistered:
-		s.handleRegistered(readFenceBatch(source, &reader))
 	case messageFenceBatch:
 		s.fences.handleFenceBatch(source, readFenceBatch(source, &reader))
 	case messageFenceBatchConfirmed:

@@ -33,7 +33,10 @@ func (m *sessionManager) revokeSession(state *session) {
 
 // broadcastFence is sendFences, and awaits the confirmation of every shard.
 func (m *sessionManager) broadcastFence(state *session) {
-	state.unconfirmed, state.holders = append(append(state.unconfirmed, state.holders...), m.id), nil
+	state.unconfirmed = make([]command.ShardID, len(m.slotMap.Ranges))
+	for index, shardRange := range m.slotMap.Ranges {
+		state.unconfirmed[index] = shardRange.Shard
+	}
 	m.sendFences(state)
 }
 
@@ -41,7 +44,7 @@ func (m *sessionManager) broadcastFence(state *session) {
 func (m *sessionManager) sendFences(state *session) {
 	state.confirmationDeadlineMs = m.elapsedMs + confirmationTimeoutMs
 	m.table.schedule(state, m.elapsedMs)
-	if m.batcher.isEnabled || m.entryVersion >= command.EntryVersion7 {
+	if m.batcher.isEnabled {
 		m.batcher.unsentLocations = append(m.batcher.unsentLocations, state.location)
 		m.sendFence(m.id, state)
 		return

@@ -22,7 +22,6 @@ type session struct {
 	// unconfirmed lists the shards that have not confirmed the present revoked, or, once all have, the present opened.
 	unconfirmed []command.ShardID
 	waiters     []sessionWaiter
-	holders     []command.ShardID
 
 	// The remaining fields belong to the sessionTable.
 	phase     sessionPhase
@@ -48,7 +47,6 @@ type sessionManager struct {
 	table   sessionTable
 	grace   sessionGrace
 	batcher fenceBatcher
-	holders holderRegistry
 	// expiredCount is for metrics, and is not replicated state.
 	expiredCount uint64
 }

@@ -221,7 +221,6 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	case s.IsCredentialRevoked(c.CredentialID):
 		s.respondWithError(waiter, 0, NewRevokedCredentialError())
 	case c.Type.IsAction() && s.requests.answerDuplicate(c, waiter):
-	case s.parkCheckout(c, f.encoded, waiter):
 	case c.Type.IsAction() || c.Type == command.TypeRead || c.Barrier == command.BarrierAccount:
 		f.waiter = waiter
 		s.transactions.startTransaction(f)
@@ -290,7 +289,7 @@ func (s *Shard) EndEntry() {
 	s.freezes.continueFreezeJobs()
 	s.settlements.continueSettlements()
 	s.fences.completeFences()
-	s.sessions.sendHolderMessages()
+	s.sessions.sendUnsentFences()
 	s.catalogs.confirmCatalog()
 	s.splits.announceShard()
 	s.splits.continueSplit()
