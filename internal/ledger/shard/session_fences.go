@@ -23,6 +23,13 @@ func (state *session) isFenced(incarnation uint64) bool {
 	return state == nil || incarnation > state.opened || incarnation <= state.getFencedIncarnation()
 }
 
+// removeUnconfirmed runs for each shard of each fence, so it avoids the call for each element that slices.DeleteFunc makes.
+func (state *session) removeUnconfirmed(shard command.ShardID) {
+	for index := slices.Index(state.unconfirmed, shard); index >= 0; index = slices.Index(state.unconfirmed, shard) {
+		state.unconfirmed = slices.Delete(state.unconfirmed, index, index+1)
+	}
+}
+
 // revokeSession ends the latest incarnation. The caller then broadcasts the fence.
 func (m *sessionManager) revokeSession(state *session) {
 	if m.entryVersion >= command.EntryVersion5 {
@@ -83,7 +90,7 @@ func (m *sessionManager) extendFences(added command.ShardID) {
 // excuseShard stops waiting for the confirmations of retired. It follows extendFences for the shard that has its slots.
 func (m *sessionManager) excuseShard(retired command.ShardID) {
 	for _, state := range m.table.byLocation {
-		state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == retired })
+		state.removeUnconfirmed(retired)
 	}
 }
 
@@ -109,7 +116,7 @@ func (m *sessionManager) handleFenceConfirmed(fence pendingFence) {
 	if state == nil || fence.revoked != state.revoked || fence.opened != state.opened && !hasStrictFences {
 		return
 	}
-	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
+	state.removeUnconfirmed(fence.source)
 	if len(state.unconfirmed) == 0 && hasStrictFences {
 		m.finishFence(state)
 		m.notifySessionEnd(state)
