@@ -10,12 +10,18 @@ import (
 // one. The host therefore holds a follower's entries and starts the oldest once they have waited followerDelay
 // for each follower that is applying, and once more. The number of busy followers then settles at what the load needs.
 //
+// Go has no priorities, so a call waits at each of its hand-overs between goroutines once every processor is taken. A
+// garbage collection takes a quarter of them. The followers give those up until it has ended, and then catch up on
+// only Tuning.MaxApplyingCount, or that would be the next stall. See journal/collections-and-followers.md.
+//
 // A node that returns from an outage leads no shard and has a backlog in every group. It works off only
 // Tuning.CatchUpCount of those at a time, which leaves cores for its clients. After an outage of all nodes it
 // is elected in some groups. Those have no service until their leader has replayed its log, so the followers wait.
 const (
 	followerDelay    = 10 * time.Millisecond
 	maxFollowerDelay = 100 * time.Millisecond
+	// maxYieldTime bounds the wait for a processor, and so what a follower must execute before it can lead.
+	maxYieldTime = 250 * time.Millisecond
 	// A follower whose batches follow each other without a gap waits streamDelay longer. That amortizes the loading of the
 	// machine's code and tables into a core's cache. A longer wait gains nothing more: see journal/follower-batches.md.
 	streamDelay = 15 * time.Millisecond
@@ -78,17 +84,18 @@ func (h *Host) startFollowerBatches() {
 }
 
 func (h *Host) findDueFollower() *applier {
-	delay, catchUpCount, isLeading, isLeaderReplaying := followerDelay, 0, false, false
+	applyingCount, catchUpCount, isLeading, isLeaderReplaying := 0, 0, false, false
 	for _, g := range h.groups {
 		if g.isLeader() && g.id != TopologyGroupID {
 			isLeading, isLeaderReplaying = true, isLeaderReplaying || g.isReplaying()
 		} else if a := g.applier; a != nil && a.isApplying() {
-			if delay += followerDelay; a.isCatchingUp {
+			if applyingCount++; a.isCatchingUp {
 				catchUpCount++
 			}
 		}
 	}
 	var oldest *applier
+	delay := time.Duration(applyingCount+1) * followerDelay
 	for _, g := range h.groups {
 		a := g.applier
 		if a == nil || len(a.held.batches) == 0 || a.isApplying() {
@@ -102,5 +109,12 @@ func (h *Host) findDueFollower() *applier {
 			oldest = a
 		}
 	}
+	if oldest != nil && h.now-oldest.held.startTime < maxYieldTime && !h.tuning.hasProcessorForFollower(applyingCount) {
+		return nil
+	}
 	return oldest
+}
+
+func (t *Tuning) hasProcessorForFollower(applyingCount int) bool {
+	return (t.MaxApplyingCount == 0 || applyingCount < t.MaxApplyingCount) && (t.IsCollecting == nil || !t.IsCollecting())
 }

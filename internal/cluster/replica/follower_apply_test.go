@@ -12,17 +12,23 @@ import (
 func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 	const followerCount = 12
 	for _, test := range []struct {
-		name          string
-		age           time.Duration
-		heldBytes     int64
-		isLeading     bool
-		leadership    Leadership
-		expectedCount int
+		name             string
+		age              time.Duration
+		heldBytes        int64
+		isLeading        bool
+		leadership       Leadership
+		maxApplyingCount int
+		isCollecting     bool
+		expectedCount    int
 	}{
 		{name: "new entries", age: followerDelay / 2, heldBytes: 100, expectedCount: 0},
 		{name: "due entries", age: followerDelay, heldBytes: 100, expectedCount: 1},
 		{name: "older entries", age: 3 * followerDelay, heldBytes: 100, expectedCount: 3},
 		{name: "overdue entries", age: maxFollowerDelay, heldBytes: 100, expectedCount: followerCount},
+		{name: "few processors", age: maxFollowerDelay, heldBytes: 100, maxApplyingCount: 5, expectedCount: 5},
+		{name: "few processors for long", age: maxYieldTime, heldBytes: 100, maxApplyingCount: 5, expectedCount: followerCount},
+		{name: "collection", age: maxFollowerDelay, heldBytes: 100, isCollecting: true, expectedCount: 0},
+		{name: "long collection", age: maxYieldTime, heldBytes: 100, isCollecting: true, expectedCount: followerCount},
 		{name: "backlogs after an outage", age: time.Minute, heldBytes: batchBytes, expectedCount: 4},
 		{name: "backlogs on a node that leads", heldBytes: batchBytes, isLeading: true, expectedCount: followerCount},
 		{name: "backlogs while a leader replays", heldBytes: batchBytes, isLeading: true, leadership: 1, expectedCount: 0},
@@ -30,7 +36,7 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			// The queue never runs, so a follower that has started stays busy.
 			queue := environment.New(1).AddNode(1).Start().NewQueue("apply")
-			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4}}
+			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4, MaxApplyingCount: test.maxApplyingCount, IsCollecting: func() bool { return test.isCollecting }}}
 			for range followerCount {
 				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{totalBytes: test.heldBytes}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)

@@ -79,6 +79,10 @@ type Tuning struct {
 	// CatchUpCount is the number of followers that work off a backlog at a time, on a node that leads no
 	// shard. It should be half the cores. The default is 2.
 	CatchUpCount int
+	// MaxApplyingCount is the number of followers that apply entries at a time, and none starts while IsCollecting reports a
+	// garbage collection. Both hold back an entry for at most 250 ms. By default neither applies.
+	MaxApplyingCount int
+	IsCollecting     func() bool
 	// SnapshotChunkBytes is the size of a snapshot frame. The default is 512 KiB.
 	SnapshotChunkBytes int64
 	// SnapshotBytesPerSecond limits the snapshot data that the node sends. The default is 200 MiB.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hugepage"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
 const (
@@ -56,5 +58,12 @@ func (b memoryBudget) adaptCollector(goals chan<- int64) {
 		if len(goals) == 0 {
 			goals <- liveBytes * (100 + percent) / 100
 		}
+	}
+}
+
+// makeReplicaTuning lets the followers use two fifths of processorCount, which is their part of a loaded node's work, and none during a collection.
+func makeReplicaTuning(processorCount int) replica.Tuning {
+	return replica.Tuning{
+		CatchUpCount: (processorCount + 1) / 2, MaxApplyingCount: max(2, (2*processorCount+2)/5), IsCollecting: new(pacing.CollectionDetector).IsCollecting,
 	}
 }

@@ -284,7 +284,7 @@ func (p *process) openCore() (err error) {
 		MachineFS:      diskwait.NewFS(files, p.waitForDiskSpace),
 		ResidentBytes:  budget.residentBytes,
 		Shards:         shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
-		ReplicaTuning:  replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
+		ReplicaTuning:  makeReplicaTuning(runtime.GOMAXPROCS(0)),
 		RoundTuning:    round.Tuning{ProcessorCount: runtime.GOMAXPROCS(0), LoadedInterval: p.config.RoundInterval},
 		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: p.newReportExtender(),
 		OnTopologyChange: p.handleTopologyChanges, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
