@@ -175,8 +175,8 @@ type ItemTypeRule struct {
 	// inside a container, only from an escrow account or in an operator's transaction: CODE_NOT_TRANSFERABLE.
 	Transferable *bool `protobuf:"varint,3,opt,name=transferable,proto3,oneof" json:"transferable,omitempty"`
 	// The most units that a mint, an import or a merge may put into one stack, and that a buy order may have:
-	// CODE_STACK_LIMIT_EXCEEDED. 0 means no limit. A larger stack, from an earlier catalog or from a book that delivers the goods of
-	// several orders together, can be moved, split, sold and burned.
+	// CODE_STACK_LIMIT_EXCEEDED. 0 means no limit. A larger stack, from an earlier catalog, can be moved, split, sold and burned.
+	// An action's goods from a book beyond this become payable, and a settlement splits what it delivers into up to 1,000 stacks.
 	MaxStack int64 `protobuf:"varint,4,opt,name=max_stack,json=maxStack,proto3" json:"max_stack,omitempty"`
 	// Unless it is set, no item can be put into an item of the type, which also cannot be the delivery container of a new
 	// order: CODE_NOT_A_CONTAINER. Contents from an earlier catalog can be taken out.

@@ -2,6 +2,7 @@ package correction
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func TestCorrections(t *testing.T) {
 		"no repeat, older plan or other ticket applies twice": checkAtMostOnce,
 		"a step is bounded by the review and by what is due":  checkStepIsBounded,
 		"two incidents share a stack, and one of them grows":  checkIncidentsShareAStack,
+		"a delivery that the catalog splits is traced":        checkSplitDeliveryIsTraced,
 		"a large step takes several transactions":             checkLargeStep,
 	} {
 		index += 10
@@ -60,6 +62,23 @@ func (c *testCase) expectState(expected string) {
 	}
 }
 
+// publishRules publishes a catalog, and returns a function that removes its rules.
+func (c *testCase) publishRules(rules ...*meridianv1.ItemTypeRule) (removeRules func()) {
+	status, err := c.operator.GetCatalog(c.Context())
+	c.requireNoError(err)
+	c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: status.EnforcedVersion + 1, ItemTypes: rules}, ""))
+	return func() { c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: status.EnforcedVersion + 2}, "")) }
+}
+
+// waitUntil waits for a settlement.
+func (c *testCase) waitUntil(isSettled func() bool) {
+	for deadline := time.Now().Add(time.Minute); !isSettled(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("no settlement has arrived in a minute")
+		}
+	}
+}
+
 func (c *testCase) placeOrder(account uint64, side meridianv1.Side, itemID uint64, quantity, price int64) *meridianv1.ActionResult {
 	return c.call(client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: c.ore, Side: side, ItemId: itemID, Quantity: quantity, Price: price})).Action
 }
@@ -84,9 +103,7 @@ func checkSalesAreReversed(c *testCase) {
 	bought := c.placeOrder(c.second, meridianv1.Side_SIDE_BUY, 0, 100, 10).CreatedItemIds[0]
 	c.call(newTransaction(c.second, "trade").MoveItem(c.second, bought, client.Destination{Account: c.third}).Pay(c.third, c.second, 1, 2000).Request())
 	c.call(newTransaction(c.third, "consume").BurnItem(c.third, bought, 40).Request())
-	for deadline := time.Now().Add(time.Minute); c.getBalance(c.first) == 10_000 && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond) // The seller's proceeds await their settlement.
-	}
+	c.waitUntil(func() bool { return c.getBalance(c.first) != 10_000 })
 	if result := c.applyPlan(c.createOwnPlan()); result.CancelledOrderCount != 1 || len(result.Remainder.Steps) != 0 {
 		c.Fatalf("result %+v, expected one cancelled order and nothing due", result)
 	}
@@ -95,8 +112,7 @@ func checkSalesAreReversed(c *testCase) {
 }
 
 func checkCraftIsReversed(c *testCase) {
-	c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: 1, ItemTypes: []*meridianv1.ItemTypeRule{{Type: c.blueprint, MaxStack: 1}, {Type: 1, LastType: c.blueprint - 1, Container: true}}}, ""))
-	defer c.call(client.NewPublishCatalog(&meridianv1.Catalog{Version: 2}, ""))
+	defer c.publishRules(&meridianv1.ItemTypeRule{Type: c.blueprint, MaxStack: 1}, &meridianv1.ItemTypeRule{Type: 1, LastType: c.blueprint - 1, Container: true})()
 	crafter, blueprint := client.Party{Account: c.first}, client.Stack{Type: c.blueprint, Quantity: 1, Attributes: []byte("runs=3")}
 	blueprints := c.call(client.NewLoot(crafter, blueprint, blueprint).Request()).Action.CreatedItemIds
 	ship := c.call(client.NewCraft(crafter, client.Craft{
@@ -113,6 +129,24 @@ func checkCraftIsReversed(c *testCase) {
 	if items := c.listItems(c.first); c.countUnits(c.second, c.ship) != 0 || len(items) != 3 || string(items[1].Attributes) != "runs=3" || items[2].Quantity != 1 {
 		c.Fatalf("the crafter has %v, expected the ore and two blueprints with their attributes, and the buyer no ship", items)
 	}
+}
+
+func checkSplitDeliveryIsTraced(c *testCase) {
+	faulty := c.mintFaultyOre(c.first, 25)
+	c.placeOrder(c.second, meridianv1.Side_SIDE_BUY, 0, 25, 1)
+	defer c.publishRules(&meridianv1.ItemTypeRule{Type: c.ore, MaxStack: 10})()
+	c.placeOrder(c.first, meridianv1.Side_SIDE_SELL, faulty, 25, 1)
+	c.waitUntil(func() bool { return len(c.listItems(c.second)) > 0 })
+	items, isOriginListed := c.listItems(c.second), false
+	for page, err := range c.operator.ListProvenance(c.Context(), &meridianv1.GetProvenance{ItemId: items[len(items)-1].Id}) {
+		c.requireNoError(err)
+		isOriginListed = isOriginListed || slices.ContainsFunc(page.Records, func(record *meridianv1.TransactionRecord) bool { return record.Kind == "loot" })
+	}
+	if len(items) != 3 || !isOriginListed {
+		c.Fatalf("the buyer has %v, expected three stacks; the provenance of the last has the mint: %t", items, isOriginListed)
+	}
+	c.applyPlan(c.createOwnPlan())
+	c.expectState("0/10000 0/10000 0/10000")
 }
 
 func checkMoneyIsChargedBack(c *testCase) {

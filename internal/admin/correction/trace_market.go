@@ -20,7 +20,7 @@ func getPayableKey(effect *meridianv1.Effect) payableKey {
 // applyMarketRecord applies an order, an amendment, a cancellation, an expiry or a settlement.
 func (t *trace) applyMarketRecord(ctx context.Context, edit *stackEdit) error {
 	if edit.record.Kind == ".settlement" {
-		return t.applySettlement(edit)
+		return t.applySettlement(ctx, edit)
 	}
 	// goods are the actor's, on their way between its stacks, the book's orders and its payable.
 	var goods holding
@@ -107,7 +107,7 @@ func (t *trace) addPayable(effect *meridianv1.Effect, goods holding, timestamp i
 }
 
 // applySettlement pairs the goods that leave each payable with the stack that has them. Its container may be another.
-func (t *trace) applySettlement(edit *stackEdit) error {
+func (t *trace) applySettlement(ctx context.Context, edit *stackEdit) error {
 	type delivery struct {
 		account  uint64
 		book     command.BookID
@@ -130,7 +130,8 @@ func (t *trace) applySettlement(edit *stackEdit) error {
 		edit.createStack(stacks[key][0].ItemId, settled.Account, settled.Commodity, t.takeFromPayable(settled))
 		stacks[key] = stacks[key][1:]
 	}
-	return nil
+	// A settlement splits a stack above the catalog's limit.
+	return edit.applyEffects(ctx)
 }
 
 // takeFromPayable returns the goods of settled, which had become payable by the timestamp in its key, if it has one.

@@ -9,7 +9,7 @@ import (
 )
 
 // The catalog's rules are guards on what a command adds: a mint, a larger stack, new contents, a new owner or a new order. None
-// applies to burns, splits, cancellations or settlements, so a stricter version leaves a way out of every existing state.
+// refuses burns, splits, cancellations or settlements, so a stricter version leaves a way out of every existing state.
 
 // SetCatalog selects the rules for the evaluations that follow. Plans that are reserved still commit.
 func (e *Economy) SetCatalog(rules *catalog.Rules) { e.rules = rules }

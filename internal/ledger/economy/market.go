@@ -125,7 +125,7 @@ func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) 
 	owner.addBalance(command.MarketCurrency, outcome.MoneyChange)
 	m.addMarketMoneyEffect(actor, book, outcome.MoneyChange)
 	if outcome.QuantityDelivered > 0 {
-		deliveredItemID = m.deliverStack(actor, book, outcome.QuantityDelivered, 0)
+		deliveredItemID = m.deliverStack(actor, book, outcome.QuantityDelivered, 0, 0)
 	}
 	if m.command.Type == command.TypePlaceOrder && outcome.RestingQuantity > 0 {
 		owner.addKey(makeOrderKey(book, outcome.OrderID))
@@ -181,23 +181,25 @@ func (m *committer) addMarketMoneyEffect(local *leg, book command.BookID, change
 	}
 }
 
-// deliverStack creates a stack of goods from a book in containerID, which may be 0, and returns its ID.
-func (m *committer) deliverStack(local *leg, book command.BookID, quantity int64, containerID uint64) uint64 {
+// deliverStack creates a stack of goods from a book in containerID, which may be 0, and returns its ID. Unless maxStack is 0, it splits it to that size.
+func (m *committer) deliverStack(local *leg, book command.BookID, quantity int64, containerID uint64, maxStack int64) uint64 {
 	stack := Item{Container: containerID, Version: 1, Quantity: quantity, Type: book.Commodity()}
 	if assigned := m.plan.vote.createdIDs; len(assigned) > 0 {
 		stack.ID = assigned[0].value
 	} else {
 		stack.ID = m.economy.assignItemID(local.accountID)
 	}
+	added := m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack)
+	if added.Market, added.Commodity = book.Split(); maxStack != 0 {
+		m.splitDelivery(local, &stack, maxStack)
+	}
 	local.account.receiveItem(&stack, containerID, local.isLeased)
 	m.economy.supply.addItemID(stack.ID)
-	added := m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack)
-	added.Market, added.Commodity = book.Split()
 	return stack.ID
 }
 
-// evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity and the
-// goods' container in item.Container.
+// evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity, the
+// goods' container in item.Container, and the result of planDeliveryStacks in item.Version.
 //
 // Changes of the order index need no exclusive hold. The book's shard timestamps a placement before the
 // settlement that closes the order, and its channel delivers them in that order. Only after a split of that
@@ -231,7 +233,7 @@ func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 				return err
 			}
 		}
-		added.item.Quantity = accepted
+		added.item.Quantity, added.item.Version = accepted, v.planDeliveryStacks(operation)
 		v.plan.vote.acceptedMoney = append(v.plan.vote.acceptedMoney, operationValue{int32(index), uint64(accepted)})
 	}
 	return v.checkWallets()
@@ -261,7 +263,7 @@ func (m *committer) commitSettlement() {
 		local, operation := &m.plan.legs[planned.leg], &m.command.Operations[planned.operation]
 		switch {
 		case operation.Type == command.OperationSettle:
-			m.deliverPayable(local, operation, planned.item.Quantity, planned.item.Container)
+			m.deliverPayable(local, operation, planned.item.Quantity, planned.item.Container, int64(planned.item.Version))
 		case operation.Key == 0:
 			local.account.addPayableMarkers(operation.BookID(), -operation.Amount)
 		default:
@@ -270,11 +272,11 @@ func (m *committer) commitSettlement() {
 	}
 }
 
-func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64, containerID uint64) {
+func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64, containerID uint64, maxStack int64) {
 	m.addReportEffects(operation)
 	m.addMarketMoneyEffect(local, operation.BookID(), acceptedMoney)
 	if operation.Key > 0 {
-		m.deliverStack(local, operation.BookID(), int64(operation.Key), containerID)
+		m.deliverStack(local, operation.BookID(), int64(operation.Key), containerID, maxStack)
 	}
 	if acceptedMoney < operation.Amount {
 		local.account.addPayableMarkers(operation.BookID(), 1)

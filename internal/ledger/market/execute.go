@@ -251,7 +251,11 @@ func (e *execution) deliverProceeds(creditLimit int64) {
 	}
 	outcome.MoneyChange += e.money.Take(creditLimit) - e.brokerFee
 	outcome.Fee += e.brokerFee
-	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)
+	maxStack := int64(math.MaxInt64)
+	if rules := b.market.rules; rules != nil && !e.goods.IsZero() {
+		maxStack = rules.FindItemRule(b.id.Commodity()).MaxStack
+	}
+	outcome.QuantityDelivered = e.goods.Take(maxStack)
 	isDeferred := e.hasDeliveries || !e.money.IsZero() || !e.goods.IsZero()
 	for !e.money.IsZero() || !e.goods.IsZero() {
 		deferred := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, e.actor)

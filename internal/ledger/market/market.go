@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
@@ -51,6 +52,7 @@ type Usage struct {
 type Market struct {
 	// entryVersion selects the rules of the log entry that is being executed.
 	entryVersion byte
+	rules        *catalog.Rules
 
 	config Config
 	memory *allocator
@@ -216,6 +218,9 @@ func (m *Market) SetSlots(slots command.SlotRange) {
 	m.residentBooks = slices.DeleteFunc(m.residentBooks, func(b *book) bool { return b.bookContents == nil })
 	m.rebuildQueues()
 }
+
+// SetCatalog selects the rules whose max_stack limits the stack that an action delivers. rules may be nil.
+func (m *Market) SetCatalog(rules *catalog.Rules) { m.rules = rules }
 
 // SetEntryVersion selects the rules of a log entry version for the calls that follow.
 func (m *Market) SetEntryVersion(version byte) { m.entryVersion = version }

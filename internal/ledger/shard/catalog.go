@@ -113,6 +113,7 @@ func (m *catalogManager) setRules(rules *catalog.Rules) {
 	// The new timestamp separates the later votes from the earlier ones.
 	m.rules, m.installClock = rules, m.clock.IssueTimestamp()-1
 	m.economy.SetCatalog(rules)
+	m.market.SetCatalog(rules)
 	m.confirmedSlots, m.requestedShards = slotSet{}, nil
 }
 

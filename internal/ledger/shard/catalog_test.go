@@ -135,6 +135,34 @@ func TestStricterCatalogLeavesAWayOutOfEveryState(t *testing.T) {
 	c.requireCode(waiter, meridianv1.Code_CODE_OK)
 }
 
+func TestBookDeliversNoStackAboveTheLimit(t *testing.T) {
+	c := newTestCluster(t)
+	seller, buyer, earlierBuyer := c.newAccount(1, 0), c.newAccount(2, 100), c.newAccount(3, 10_000)
+	ships := c.mintItem(seller, shipType, 2000)
+	c.execute(c.parseAction(earlierBuyer, "place_order {commodity: 2 side: SIDE_BUY price: 2 quantity: 1001}"))
+	c.execute(c.newPublication(1, strictRules))
+	for range 3 {
+		c.execute(c.parseAction(buyer, "place_order {commodity: 2 side: SIDE_BUY price: 1 quantity: 1}"))
+	}
+	c.execute(c.parseAction(seller, "place_order {commodity: 2 side: SIDE_SELL price: 1 quantity: 1998 item_id: %d}", ships))
+	c.execute(c.parseAction(seller, "amend_order {commodity: 2 order_id: %d price: 1 quantity: 993}", c.shards[1].records[len(c.shards[1].records)-1].TransactionId))
+	c.execute(c.parseAction(seller, "amend_order {commodity: 2 order_id: %d price: 1 quantity: 990}", c.shards[1].records[len(c.shards[1].records)-2].TransactionId))
+	for _, s := range c.shards {
+		s.restart()
+	}
+	c.tick(c.slotMap.FindShard(command.BookSlot(shipType)), 50)
+	c.deliverAmong()
+	for account, expected := range map[uint64][]int64{seller: {2, 1, 1, 1, 1}, buyer: {1, 1, 1}, earlierBuyer: {1001}} {
+		var quantities []int64
+		for _, item := range c.tryRead(account).Read.Accounts[0].Items {
+			quantities = append(quantities, item.Quantity)
+		}
+		if !slices.Equal(quantities, expected) {
+			t.Errorf("account %d has stacks of %v, expected %v", account, quantities, expected)
+		}
+	}
+}
+
 func TestPublicationSucceedsOnlyOnceEveryShardHasConfirmed(t *testing.T) {
 	c := newTestCluster(t)
 	publisher := c.slotMap.FindShard(CatalogSlot)

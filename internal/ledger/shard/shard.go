@@ -176,6 +176,7 @@ func Open(config Config) (*Shard, error) {
 		return nil, fmt.Errorf("shard %d: open the market: %w", s.id, err)
 	}
 	s.economy.SetCatalog(s.catalogs.rules)
+	s.market.SetCatalog(s.catalogs.rules)
 	s.SetMemoryLimit(config.MemoryLimitBytes)
 	s.market.SetSlotMap(s.slotMap)
 	if s.splits.split != nil && s.splits.split.Child == s.id {

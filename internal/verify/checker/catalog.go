@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sort"
 
@@ -165,6 +167,8 @@ func (e *execution) checkCatalogRules() {
 		switch {
 		case expected.effectType == itemMinted:
 			e.checkNewStack(expected.itemType, expected.quantity)
+		case expected.effectType == itemFromMarket && e.step.record != nil:
+			e.checkStackLimit(expected.itemType, expected.quantity)
 		case expected.effectType == moneyMinted:
 			e.checkRule(meridianv1.Code_CODE_UNDEFINED_TYPE, expected.currency, func(c catalogVersion) bool {
 				return len(c.GetCurrencies()) > 0 && c.findCurrencyRule(expected.currency) == nil
@@ -200,6 +204,47 @@ func (e *execution) checkOrderRules(action *meridianv1.Action) {
 	}
 	if container := e.account.getItems().find(place.GetDeliveryContainerId()); container != nil {
 		e.checkContainerType(container.itemType)
+	}
+}
+
+// The most stacks into which a settlement splits one delivery, and the most splits of its part on one shard.
+const (
+	maxDeliveryStackCount   = 1000
+	maxSettlementSplitCount = 20_000
+)
+
+// checkDeliveredStacks checks that the settlement s splits exactly the stacks that it delivers above max_stack, to that size.
+// effects are those on one account.
+func (p *partition) checkDeliveredStacks(s *step, effects []*meridianv1.Effect) {
+	if s.catalogs == nil && !slices.ContainsFunc(effects, func(effect *meridianv1.Effect) bool { return effect.Type == itemSplit }) {
+		return
+	}
+	splits := map[uint64][]int64{}
+	for _, effect := range effects {
+		if effect.Type == itemSplit {
+			splits[effect.ItemId] = append(splits[effect.ItemId], effect.Quantity)
+		}
+	}
+	for _, stack := range effects {
+		if stack.Type != itemFromMarket {
+			continue
+		}
+		actual := splits[stack.ItemId]
+		delete(splits, stack.ItemId)
+		isExpected := slices.ContainsFunc(s.catalogs, func(c catalogVersion) bool {
+			limit := cmp.Or(c.findItemRule(stack.ItemType).GetMaxStack(), math.MaxInt64)
+			splitCount := (stack.Quantity - 1) / limit
+			if splitCount >= maxDeliveryStackCount || actual == nil && int64(len(s.record.Effects))/2+splitCount > maxSettlementSplitCount {
+				splitCount = 0
+			}
+			return slices.Equal(actual, slices.Repeat([]int64{limit}, int(max(splitCount, 0))))
+		})
+		if !isExpected {
+			p.reportStep(PromiseMatching, s, "it splits %v off the stack of {%v}, which fits no max_stack that it may follow", actual, stack)
+		}
+	}
+	if len(splits) > 0 {
+		p.reportStep(PromiseMatching, s, "it splits the stacks %v, which it has not delivered", splits)
 	}
 }
 

@@ -110,7 +110,7 @@ func (p *preparer) checkEffectTypes(s *step) {
 	for _, effect := range s.record.Effects {
 		var expectedKind string
 		switch effect.Type {
-		case payableSettled, moneyFromMarket, itemFromMarket, fillReported, expiryReported:
+		case payableSettled, moneyFromMarket, itemFromMarket, fillReported, expiryReported, itemSplit, itemSplitCreated:
 			expectedKind = kindSettlement
 		case orderExpired:
 			if expectedKind = kindExpiry; s.record.Kind == kindFreezeCancellation {

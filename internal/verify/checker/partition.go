@@ -94,6 +94,7 @@ func (p *partition) replayTransaction(t *task) {
 		}
 		if s.record.Kind == kindSettlement {
 			p.checkDeliveries(s, a, t.effects)
+			p.checkDeliveredStacks(s, t.effects)
 		}
 		p.applyAccountEffects(s, a, t.effects)
 	}
