@@ -42,6 +42,9 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.mergeInstanceFaults(ctx, faultReports); err != nil {
+		return nil, err
+	}
 	total, err := analysis.summarize(r.listBots())
 	if err != nil {
 		return nil, err

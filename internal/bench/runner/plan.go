@@ -26,7 +26,7 @@ type assignment struct {
 }
 
 // planProcesses returns the bot processes of one worker. Every worker computes the same division of
-// the locations. The victims of instance faults have processes of their own, on worker 0.
+// the locations. The victims of instance faults have processes of their own, which the workers take in turn from worker 0.
 func planProcesses(world *workload.World, workerIndex, workerCount, processCount int) []assignment {
 	var victims []assignment
 	isReserved := make([]bool, len(world.Locations))
@@ -36,17 +36,24 @@ func planProcesses(world *workload.World, workerIndex, workerCount, processCount
 			continue
 		}
 		locations := chooseVictims(world, fault, isReserved)
-		for _, location := range locations {
-			isReserved[location] = true
-			workerWeights[0] += world.Locations[location].Weight
-		}
 		victimCount := (len(locations) + maxInstancesPerVictim - 1) / maxInstancesPerVictim
-		for _, share := range balanceLocations(world, locations, make([]float64, victimCount)) {
-			victims = append(victims, assignment{locations: share, faultIndex: index})
+		if victimCount > workerCount {
+			victimCount = (victimCount + workerCount - 1) / workerCount * workerCount
+		}
+		for victimIndex, share := range balanceLocations(world, locations, make([]float64, victimCount)) {
+			for _, location := range share {
+				isReserved[location] = true
+				workerWeights[victimIndex%workerCount] += world.Locations[location].Weight
+			}
+			if victimIndex%workerCount == workerIndex {
+				victims = append(victims, assignment{locations: share, faultIndex: index})
+			}
 		}
 	}
-	// Worker 0 keeps at least half of a worker's share, because the victims' players reconnect to its instances.
-	workerWeights[0] = min(workerWeights[0], 1/float64(workerCount))
+	// Each worker keeps at least half of a worker's share, because its victims' players reconnect to its instances.
+	for index, weight := range workerWeights {
+		workerWeights[index] = min(weight, 1/float64(workerCount))
+	}
 	var locations []int
 	for index := range world.Locations {
 		if !isReserved[index] {
@@ -64,10 +71,7 @@ func planProcesses(world *workload.World, workerIndex, workerCount, processCount
 		process := &processes[index%processCount]
 		process.serviceClients = append(process.serviceClients, service)
 	}
-	if workerIndex == 0 {
-		processes = append(processes, victims...)
-	}
-	return processes
+	return append(processes, victims...)
 }
 
 func listServiceClients(world *workload.World, workerIndex, workerCount int) (services []bot.ServiceClient) {

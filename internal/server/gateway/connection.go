@@ -19,6 +19,7 @@ const (
 	maxConnectionCount = 50_000
 	// Half of the process's file descriptors, up to maxReservedDescriptorCount, are for storage and for other nodes.
 	maxReservedDescriptorCount = 16_384
+	limitWarningInterval       = time.Minute
 
 	// These bound what connections take before their first valid token. The input has room for a handshake and maxHeaderBytes.
 	maxTokenlessConnectionCount = 1024
@@ -75,8 +76,13 @@ type clientConnection struct {
 
 // trackConnection returns a connection that is closed with the gateway. It closes socket and returns nil if the gateway has too many.
 func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
-	if g.counters.connectionCount.Load() >= int64(computeConnectionLimit()) {
+	if limit := computeConnectionLimit(); g.counters.connectionCount.Load() >= int64(limit) {
 		_ = socket.Close()
+		if now := g.options.Runtime.MonotonicTime(); int64(now) >= g.counters.nextLimitWarningTime.Load() {
+			g.counters.nextLimitWarningTime.Store(int64(now + limitWarningInterval))
+			g.options.Logger.Warn("refusing client connections: raise the limit on open files, or add nodes",
+				"connection_limit", limit, "open_file_limit", handshakes.GetDescriptorLimit())
+		}
 		return nil
 	}
 	g.counters.connectionCount.Add(1)

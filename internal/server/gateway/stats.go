@@ -36,6 +36,8 @@ func GetLatencyBound(index int) time.Duration { return firstLatencyBound << inde
 type counters struct {
 	connectionCount, requestCount, overloadedCount, requestBatchCount, responseBatchCount atomic.Int64
 	latencyCounts                                                                         [LatencyBucketCount]atomic.Int64
+	// nextLimitWarningTime is when a connection beyond the limit may next be logged.
+	nextLimitWarningTime atomic.Int64
 }
 
 func (c *counters) observeLatency(latency time.Duration, requestCount int32) {
