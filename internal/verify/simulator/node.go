@@ -112,7 +112,7 @@ func (s *simulation) releaseNodes() {
 // drawTuning returns sizes small enough that a run rotates log segments and sends snapshots.
 func (s *simulation) drawTuning() replica.Tuning {
 	segmentBytes := drawElement[int64](s.random, 32<<10, 128<<10)
-	return replica.Tuning{
+	tuning := replica.Tuning{
 		CheckpointInterval: drawElement(s.random, 500*time.Millisecond, 2*time.Second, 30*time.Second),
 		CheckpointLogBytes: drawElement[int64](s.random, 8<<10, 1<<20),
 		SegmentBytes:       segmentBytes,
@@ -120,6 +120,10 @@ func (s *simulation) drawTuning() replica.Tuning {
 		EntryCacheBytes:    drawElement[int64](s.random, 512, 1<<20),
 		SnapshotChunkBytes: drawElement[int64](s.random, 2<<10, 64<<10),
 	}
+	if s.hasCollections {
+		tuning.MaxApplyingCount, tuning.IsCollecting = 2, func() bool { return s.Now()%time.Second < 300*time.Millisecond }
+	}
+	return tuning
 }
 
 // getPositionStore returns the position store for the node's running process.

@@ -41,6 +41,9 @@ const (
 // cluster without a state loss, which few seeds have after their first faults.
 const corruptMachinesSeedInterval = 31
 
+// collectionSeedInterval selects the seeds in which every node collects garbage for three tenths of each second.
+const collectionSeedInterval = 11
+
 // Options selects one simulation.
 type Options struct {
 	Target Target
@@ -93,11 +96,13 @@ type simulation struct {
 	hasUndecidedStart bool
 	// startsWithCorruptMachines makes corruptMachines the first fault.
 	startsWithCorruptMachines bool
-	nodes                     []*node
-	system                    system
-	observer                  *logObserver
-	durability                *durability.Checker
-	outputs                   *durability.OutputChecker
+	// hasCollections holds the followers back as garbage collections do.
+	hasCollections bool
+	nodes          []*node
+	system         system
+	observer       *logObserver
+	durability     *durability.Checker
+	outputs        *durability.OutputChecker
 
 	hasEndedFaults   bool
 	counts           map[string]int
@@ -114,6 +119,7 @@ func Run(options Options) (result Result, violation error) {
 		s.addNode(platform.NodeID(index + 1))
 	}
 	s.hasUndecidedStart = options.Target == TargetLedger && s.DrawChance(undecidedStartProbability)
+	s.hasCollections = options.Seed%collectionSeedInterval == collectionSeedInterval-1
 	s.startsWithCorruptMachines = options.Target == TargetLedger && options.Seed%corruptMachinesSeedInterval == 0
 	run := s.runPhases
 	switch options.Target {
