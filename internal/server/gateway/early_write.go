@@ -1,66 +1,61 @@
 package gateway
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// One answer in ageSampleInterval, a prime so that batches of one size cause no bias, is counted. An estimate takes minAgeSampleCount.
-	ageSampleInterval = 17
-	minAgeSampleCount = 256
-	ageBinWidth       = 500 * time.Microsecond
-	ageBinCount       = int(maxBatchLatency/ageBinWidth) + 1
-	// lastWriteFraction of the answers are assumed to precede a batch's last write.
-	lastWriteFraction = 0.95
-	// minEarlyWriteGain is the reduction of the mean latency that is worth another packet for each batch.
-	minEarlyWriteGain = 2 * time.Millisecond
+	// The total wait at which answers get an early write stays between these. Below the first, a write saves too little.
+	minTotalWait = 16 * time.Millisecond
+	maxTotalWait = 512 * time.Millisecond
+	// That wait doubles or halves in totalWaitDoublingTime, until the node writes responseBatchFraction of its limit of batches.
+	totalWaitDoublingTime = 2 * time.Second
+	responseBatchFraction = 0.9
+	// minWriteAdvance is the least gain for which a write is scheduled again.
+	minWriteAdvance = pollInterval / 2
 )
 
-// earlyWritePlanner chooses the age at which the answers that a batch has so far are written, before the rest.
+// earlyWriteThreshold is the sum of the waits at which a connection's lingering answers are written before the rest of their batch.
 //
-// Most calls take one consensus round and the others two, so the answers of a batch come in two groups. With one write, the
-// first group would have the latency of the second. The planner counts the ages at which a node's answers arrive, and selects the
-// one at which a write saves them the most waiting. See journal/aligned-rounds.md.
+// A write costs the same whatever it carries, so it should go where it ends the most waiting. With one threshold for all
+// connections, a large batch gets several writes and a small one a single write. See journal/early-writes.md.
 //
-// addSample and getAge are safe for concurrent use, and calls of update must not overlap.
-type earlyWritePlanner struct {
-	counts [ageBinCount]atomic.Int32
-	age    atomic.Int64
-}
+// getTotalWait is safe for concurrent use, and calls of update must not overlap.
+type earlyWriteThreshold struct{ totalWait atomic.Int64 }
 
-// addSample counts an answer that arrived batchAge after its batch.
-func (p *earlyWritePlanner) addSample(batchAge time.Duration) {
-	p.counts[min(int(batchAge/ageBinWidth), ageBinCount-1)].Add(1)
-}
+// getTotalWait returns 0 if no answer gets an early write.
+func (t *earlyWriteThreshold) getTotalWait() time.Duration { return time.Duration(t.totalWait.Load()) }
 
-// getAge returns 0 if a batch gets no early write.
-func (p *earlyWritePlanner) getAge() time.Duration { return time.Duration(p.age.Load()) }
-
-// update plans from the samples since its last plan. isAffordable says whether the node may write twice for each batch.
-func (p *earlyWritePlanner) update(isAffordable bool) {
-	// totals[bin] is the number of answers up to the end of bin.
-	var totals [ageBinCount]float64
-	total := 0.0
-	for bin := range p.counts {
-		total += float64(p.counts[bin].Load())
-		totals[bin] = total
-	}
-	if total < minAgeSampleCount {
+// update takes the rates of batches in the last elapsed time, as fractions of the node's limit.
+func (t *earlyWriteThreshold) update(elapsed time.Duration, requestFraction, responseFraction float64) {
+	if earlyWriteBatchFactor*requestFraction > 1 {
+		t.totalWait.Store(0)
 		return
 	}
-	for bin := range p.counts {
-		p.counts[bin].Store(0)
+	factor := math.Exp2(min(1, float64(elapsed)/float64(totalWaitDoublingTime)))
+	if responseFraction < responseBatchFraction {
+		factor = 1 / factor
 	}
-	lastBin := 0
-	for totals[lastBin] < lastWriteFraction*total {
-		lastBin++
+	t.totalWait.Store(int64(min(max(time.Duration(factor*float64(t.getTotalWait())), minTotalWait), maxTotalWait)))
+}
+
+// waitingAnswers describes the answers of one connection that linger. The zero value has none.
+type waitingAnswers struct {
+	// firstTime is when the first arrived. offsetSum adds up the times from then to each arrival, and dueOffset is that to the write.
+	firstTime, offsetSum, dueOffset time.Duration
+	count                           int
+}
+
+// addAnswer returns the delay after now at which the answers will have waited totalWait together, if that is earlier than their write.
+func (w *waitingAnswers) addAnswer(now, totalWait time.Duration) (delay time.Duration, isEarlier bool) {
+	offset := now - w.firstTime
+	w.count, w.offsetSum = w.count+1, w.offsetSum+offset
+	dueOffset := max(offset, (totalWait+w.offsetSum)/time.Duration(w.count))
+	if dueOffset > w.dueOffset-minWriteAdvance {
+		return 0, false
 	}
-	bestAge, bestGain := time.Duration(0), float64(minEarlyWriteGain)
-	for bin := range lastBin {
-		if gain := totals[bin] / total * float64(lastBin-bin) * float64(ageBinWidth); isAffordable && gain > bestGain {
-			bestAge, bestGain = time.Duration(bin+1)*ageBinWidth, gain
-		}
-	}
-	p.age.Store(int64(bestAge))
+	w.dueOffset = dueOffset
+	return dueOffset - offset, true
 }

@@ -5,43 +5,49 @@ import (
 	"time"
 )
 
-// addSpreadSamples adds count ages that are spread evenly over 2 ms from firstAge.
-func addSpreadSamples(planner *earlyWritePlanner, count int, firstAge time.Duration) {
-	for index := range count {
-		planner.addSample(firstAge + time.Duration(index)*2*time.Millisecond/time.Duration(count))
-	}
-}
-
-func TestEarlyWriteFollowsTheAnswersOfOneConsensusRound(t *testing.T) {
+func TestEarlyWritesUseTheLimitOfBatches(t *testing.T) {
+	const limit = 10_000
 	for name, test := range map[string]struct {
-		firstAge, secondAge time.Duration
-		batchesPerSecond    int64
-		expectedAge         time.Duration
+		batchesPerSecond int64
+		// Each batch gets one write, and another for each time that the threshold fits into its batchWait.
+		batchWait, minExpected, maxExpected time.Duration
 	}{
-		"two groups":                 {14 * time.Millisecond, 26 * time.Millisecond, 3000, 16 * time.Millisecond},
-		"a stalled second group":     {14 * time.Millisecond, time.Minute, 3000, 16 * time.Millisecond},
-		"groups that are close":      {4 * time.Millisecond, 5 * time.Millisecond, 3000, 0},
-		"too many batches to afford": {14 * time.Millisecond, 26 * time.Millisecond, 4500, 0},
+		"large batches":              {3000, 200 * time.Millisecond, 70 * time.Millisecond, 140 * time.Millisecond},
+		"small batches":              {3000, 10 * time.Millisecond, minTotalWait, minTotalWait},
+		"stalled batches":            {3000, time.Minute, maxTotalWait, maxTotalWait},
+		"too many batches to afford": {4500, 200 * time.Millisecond, 0, 0},
 	} {
-		rate, totals := messageRate{getLimit: func() float64 { return 10_000 }}, &counters{}
-		for now := time.Second; now < 5*time.Second; now += time.Second {
-			addSpreadSamples(&rate.earlyWrite, 750, test.firstAge)
-			addSpreadSamples(&rate.earlyWrite, 250, test.secondAge)
-			totals.requestBatchCount.Add(test.batchesPerSecond)
-			totals.requestCount.Add(20 * test.batchesPerSecond)
+		rate, totals := messageRate{getLimit: func() float64 { return limit }}, &counters{}
+		for now := resumeInterval; now < 20*time.Second; now += resumeInterval {
+			batchCount, writesPerBatch := float64(test.batchesPerSecond)*resumeInterval.Seconds(), 1.0
+			if totalWait := rate.earlyWrite.getTotalWait(); totalWait != 0 {
+				writesPerBatch += float64(test.batchWait) / float64(totalWait)
+			}
+			totals.requestBatchCount.Add(int64(batchCount))
+			totals.requestCount.Add(int64(20 * batchCount))
+			totals.responseBatchCount.Add(int64(writesPerBatch * batchCount))
 			rate.update(now, totals)
 		}
-		if age := rate.earlyWrite.getAge(); age != test.expectedAge {
-			t.Errorf("%s: early write at %v, expected %v", name, age, test.expectedAge)
+		if totalWait := rate.earlyWrite.getTotalWait(); totalWait < test.minExpected || totalWait > test.maxExpected {
+			t.Errorf("%s: a threshold of %v, expected %v to %v", name, totalWait, test.minExpected, test.maxExpected)
 		}
 	}
 }
 
-func TestOnlyAnswersBeforeTheEarlyWriteUseIt(t *testing.T) {
-	policy := lingerPolicy{batchLatency: 30 * time.Millisecond}
-	for batchAge, expectedDelay := range map[time.Duration]time.Duration{10 * time.Millisecond: 6 * time.Millisecond, 17 * time.Millisecond: 13 * time.Millisecond} {
-		if delay := policy.computeDelay(batchAge, 16*time.Millisecond, true); delay != expectedDelay {
-			t.Errorf("batch age %v: delay %v, expected %v", batchAge, delay, expectedDelay)
+func TestEachAnswerAdvancesTheWrite(t *testing.T) {
+	const totalWait, startTime = 16 * time.Millisecond, time.Hour
+	waiting := waitingAnswers{firstTime: startTime, dueOffset: 12 * time.Millisecond}
+	for index, answer := range []struct{ offset, expectedDueOffset time.Duration }{
+		{0, 12 * time.Millisecond},
+		{2 * time.Millisecond, 9 * time.Millisecond},
+		{3 * time.Millisecond, 7 * time.Millisecond},
+		// The gain would be a quarter of a millisecond.
+		{6 * time.Millisecond, 7 * time.Millisecond},
+	} {
+		previousDueOffset := waiting.dueOffset
+		delay, isEarlier := waiting.addAnswer(startTime+answer.offset, totalWait)
+		if isEarlier != (answer.expectedDueOffset < previousDueOffset) || isEarlier && answer.offset+delay != answer.expectedDueOffset {
+			t.Fatalf("answer %d: a delay of %v and isEarlier %t, expected a write at %v", index, delay, isEarlier, answer.expectedDueOffset)
 		}
 	}
 }

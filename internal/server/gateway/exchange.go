@@ -64,7 +64,7 @@ type exchange struct {
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
-	answerCount         uint8
+	waiting             waitingAnswers
 	isLingering         bool
 	isFlushDue          bool
 	isInputEnded        bool
@@ -204,13 +204,18 @@ func (e *exchange) finishRequest(token uint64, response []byte, isAnswered bool)
 		e.traceResult(request.traceKey)
 	}
 	e.appendResponse(request.tag, response)
-	e.sampleAnswerAge(&e.batches.elements[request.batchIndex].value)
 	e.releaseBatch(request.batchIndex)
+	e.advanceWrite()
 }
 
-func (e *exchange) sampleAnswerAge(batch *pendingBatch) {
-	if e.answerCount++; e.answerCount%ageSampleInterval == 0 && !batch.isDeferred {
-		e.gateway.messageRate.earlyWrite.addSample(max(0, e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime))
+// advanceWrite counts an answer that lingers toward an early write.
+func (e *exchange) advanceWrite() {
+	totalWait := e.gateway.messageRate.earlyWrite.getTotalWait()
+	if totalWait == 0 || !e.isLingering || e.isFlushDue || e.waiting.dueOffset <= e.lingerPolicy.minDelay {
+		return
+	}
+	if delay, isEarlier := e.waiting.addAnswer(e.gateway.options.Runtime.MonotonicTime(), totalWait); isEarlier {
+		e.writer.ScheduleWrite(delay)
 	}
 }
 
@@ -267,9 +272,10 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 	case isComplete && (!isPart || e.isInputEnded):
 		e.requestFlush()
 	case len(e.output) > 0 && !e.isLingering && !e.isFlushDue:
-		e.isLingering = true
-		rate := &e.gateway.messageRate
-		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime()-arrivalTime, rate.earlyWrite.getAge(), rate.shouldLinger.Load()))
+		now := e.gateway.options.Runtime.MonotonicTime()
+		delay := e.lingerPolicy.computeDelay(now-arrivalTime, e.gateway.messageRate.shouldLinger.Load())
+		e.isLingering, e.waiting = true, waitingAnswers{firstTime: now, dueOffset: delay}
+		e.writer.ScheduleWrite(delay)
 	}
 }
 

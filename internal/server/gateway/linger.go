@@ -15,7 +15,7 @@ const (
 // lingerPolicy decides how long an answer waits for the rest of its batch. At a low messageRate it does not wait.
 //
 // It estimates the time within which nine in ten of the connection's batches are mostly answered. Answers wait
-// until their batch is that old, so most batches need one write, or two with earlyWritePlanner. That delays fast answers to the level of ordinary
+// until their batch is that old, so most batches need one write, unless earlyWriteThreshold adds more. That delays fast answers to the level of ordinary
 // slow ones, and adds little to the tail. In an overload the batches are old, and ever more answers share a write.
 // journal/client-protocol.md and journal/routing.md compare it with the alternatives.
 type lingerPolicy struct {
@@ -43,14 +43,11 @@ func (p *lingerPolicy) observeBatch(latency time.Duration) {
 	p.batchLatency = min(max(p.batchLatency+step, minBatchLatency), maxBatchLatency)
 }
 
-// computeDelay returns how long an answer may wait if its batch arrived batchAge ago. earlyAge is that of earlyWritePlanner.
-func (p *lingerPolicy) computeDelay(batchAge, earlyAge time.Duration, shouldLinger bool) time.Duration {
+// computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
+func (p *lingerPolicy) computeDelay(batchAge time.Duration, shouldLinger bool) time.Duration {
 	if !shouldLinger {
 		return p.minDelay
 	}
 	delay := max(p.batchLatency-batchAge, batchAge/lateLingerDivisor)
-	if batchAge < earlyAge {
-		delay = min(delay, earlyAge-batchAge)
-	}
 	return max(p.minDelay, min(delay, maxLinger))
 }

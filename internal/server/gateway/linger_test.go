@@ -28,10 +28,10 @@ func TestAnswersLingerOnlyOnABusyNode(t *testing.T) {
 	for batchAge, expectedDelay := range map[time.Duration]time.Duration{
 		2 * time.Millisecond: 22 * time.Millisecond, 30 * time.Millisecond: 5 * time.Millisecond, time.Second: maxLinger,
 	} {
-		if delay := policy.computeDelay(batchAge, 0, true); delay != expectedDelay {
+		if delay := policy.computeDelay(batchAge, true); delay != expectedDelay {
 			t.Errorf("batch age %v: delay %v, expected %v", batchAge, delay, expectedDelay)
 		}
-		if delay := policy.computeDelay(batchAge, 0, false); delay != 0 {
+		if delay := policy.computeDelay(batchAge, false); delay != 0 {
 			t.Errorf("batch age %v on a node that is not busy: delay %v, expected 0", batchAge, delay)
 		}
 	}
@@ -51,7 +51,7 @@ func TestNoAnswerLingersBeyondTheDocumentedTime(t *testing.T) {
 		policy.observeBatch(time.Second)
 	}
 	for _, batchAge := range []time.Duration{0, 400 * time.Millisecond, time.Minute} {
-		if delay := policy.computeDelay(batchAge, 0, true); delay > 25*time.Millisecond {
+		if delay := policy.computeDelay(batchAge, true); delay > 25*time.Millisecond {
 			t.Errorf("batch age %v: delay %v, expected at most 25 ms", batchAge, delay)
 		}
 	}

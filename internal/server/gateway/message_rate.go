@@ -18,7 +18,7 @@ const (
 	// Answers linger from lingerRequestFactor times that rate of requests. One busy node makes all clients send whole batches,
 	// and the other nodes would then write most answers singly.
 	lingerRequestFactor = 1.2
-	// A batch gets an early write while earlyWriteBatchFactor times the rate of request batches is within the limit.
+	// Answers get early writes while earlyWriteBatchFactor times the rate of request batches is within the limit.
 	earlyWriteBatchFactor   = 2.25
 	requestRateTimeConstant = 200 * time.Millisecond
 	// burstAllowance is the excess that is tolerated, as time at the limit. A stall is followed by such a burst.
@@ -42,7 +42,7 @@ type messageRate struct {
 	getLimit             func() float64
 	isBusy, shouldLinger atomic.Bool
 	nextUpdateTime       atomic.Int64
-	earlyWrite           earlyWritePlanner
+	earlyWrite           earlyWriteThreshold
 
 	mutex sync.Mutex
 	// updateTime is when the counters had these values.
@@ -70,7 +70,7 @@ func (r *messageRate) update(now time.Duration, counters *counters) {
 	weight := min(1, seconds/requestRateTimeConstant.Seconds())
 	r.requestsPerSecond += (requests/seconds - r.requestsPerSecond) * weight
 	r.requestBatchesPerSecond += (float64(requestBatchCount-r.requestBatchCount)/seconds - r.requestBatchesPerSecond) * weight
-	r.earlyWrite.update(earlyWriteBatchFactor*r.requestBatchesPerSecond <= limit)
+	r.earlyWrite.update(now-r.updateTime, r.requestBatchesPerSecond/limit, float64(responseBatchCount-r.responseBatchCount)/seconds/limit)
 	r.shouldLinger.Store(r.isBusy.Load() || r.requestsPerSecond > lingerRequestFactor*limit)
 	r.updateTime, r.requestCount, r.requestBatchCount, r.responseBatchCount = now, requestCount, requestBatchCount, responseBatchCount
 	if r.isBusy.Load() {
