@@ -21,6 +21,7 @@ const commitDelay = time.Millisecond
 
 // testCluster runs each shard on one replica whose log commits an entry after commitDelay.
 type testCluster struct {
+	merges       MergeCombiner
 	t            *testing.T
 	environment  *environment.Environment
 	runtime      platform.Runtime
@@ -100,6 +101,7 @@ func getDirectory(id command.ShardID) string { return fmt.Sprintf("shard-%d", id
 func (c *testCluster) openShard(id command.ShardID, genesis []byte, index uint64) {
 	group := &testGroup{queue: c.runtime.NewQueue("apply"), index: index, hasMajority: true}
 	options := Options{Runtime: c.runtime, FS: c.fs, Packets: c, Cluster: c, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }, OnSplit: c.startChild}
+	options.Merges = &c.merges
 	var err error
 	if group.server, _, err = Open(options, replica.GroupID(id), getDirectory(id), genesis, group); err != nil {
 		c.t.Fatal(err)

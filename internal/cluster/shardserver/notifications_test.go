@@ -71,12 +71,13 @@ type subscribedCluster struct {
 	stream  *testStream
 	// maxPollBytes is the size of the largest poll since the test last reset it.
 	maxPollBytes int
+	pollCount    int
 }
 
 // Submit passes on the polls of the hub.
 func (c *subscribedCluster) Submit(calls []routing.Call) {
 	for _, call := range calls {
-		c.maxPollBytes = max(c.maxPollBytes, len(call.Payload))
+		c.maxPollBytes, c.pollCount = max(c.maxPollBytes, len(call.Payload)), c.pollCount+1
 	}
 	c.testCluster.Submit(calls)
 }

@@ -871,23 +871,25 @@
   original: "findPublishedVersion(record) > r.enforcedCatalogVersion"
   mutated: "false"
 - name: merge-freezes-with-undecided-transactions
-  expected_violation: ""
+  expected_violation: "in which it had voted"
   target: ledger
+  test: TestMergeIsAbandonedUnlessBothParentsKnowItAndDrain
   file: internal/ledger/shard/merge.go
   original: "m.fragments.byID.Len() == 0 && len(m.fences.pending) == 0"
   mutated: "len(m.fences.pending) == 0"
 - name: frozen-shard-serves
-  expected_violation: ""
+  expected_violation: "has digest"
   target: ledger
   file: internal/ledger/shard/merge.go
   original: "s.slots.Contains(slot) && s.merges.phase < mergeFrozen"
   mutated: "s.slots.Contains(slot) && s.merges.phase != mergeCombined"
 - name: merge-loses-final-packet
-  expected_violation: ""
+  expected_violation: "checker: "
   target: ledger
-  file: internal/ledger/channel/retirement.go
-  original: "return append(packet, p.outbox[p.head:]...)"
-  mutated: "return packet"
+  test: TestMergeDeliversTheOutcomesOfItsParentsAndAbortsWhatTheyMissed
+  file: internal/ledger/shard/merged_state.go
+  original: "parent.channels.BuildFinalPacket("
+  mutated: "channel.NewSet(parent.id).BuildFinalPacket("
 - name: merge-keeps-missed-handoffs
   expected_violation: "liveness"
   target: ledger
@@ -895,19 +897,21 @@
   original: "s.transactions.abortFragmentsOf(parent)"
   mutated: "_ = parent"
 - name: merge-accepts-late-packets
-  expected_violation: ""
+  expected_violation: "liveness"
   target: ledger
+  test: TestMergeDeliversTheOutcomesOfItsParentsAndAbortsWhatTheyMissed
   file: internal/ledger/shard/shard.go
   original: "s.isUnreachable(source) {"
   mutated: "s.isUnreachable(source) && false {"
 - name: merge-awaits-fences-of-parents
-  expected_violation: ""
+  expected_violation: "liveness"
   target: ledger
+  test: TestMergeCompletesARevocationThatOnlyOneParentHad
   file: internal/ledger/shard/split.go
   original: "s.sessions.excuseShard(shardRange.Shard)"
   mutated: "_ = shardRange"
 - name: merge-keeps-lower-fences
-  expected_violation: ""
+  expected_violation: "checker: "
   target: ledger
   file: internal/ledger/economy/merge.go
   original: "draining: max(stored.draining, added.draining), revoked: min(stored.revoked, added.revoked)"
@@ -919,13 +923,13 @@
   original: "sum.Count+added.Count, sum.HashSum+added.HashSum"
   mutated: "sum.Count, sum.HashSum"
 - name: merge-loses-late-rows
-  expected_violation: ""
+  expected_violation: "stopped without a disk fault"
   target: ledger
   file: internal/storage/store/slot_copy.go
   original: "range source.changeTables {"
   mutated: "range source.changeTables[:max(0, len(source.changeTables)-1)] {"
 - name: merge-keeps-outdated-books
-  expected_violation: ""
+  expected_violation: "market: "
   target: ledger
   file: internal/ledger/market/merge.go
   original: "writer.Set(key, value)"
