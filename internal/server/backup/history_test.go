@@ -84,20 +84,24 @@ func TestBaseOfAnotherLeaderWritesNoHistoryAgain(t *testing.T) {
 	c, location := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{smallSegmentsOption}}), t.TempDir()
 	c.addHistory(oldCount)
 	firstBytes := c.takeBase(location)
-	for name, change := range map[string]func(){
-		"a split":      func() { c.run("split", "--shard", "1") },
-		"a restart":    c.restartNodes,
-		"a new leader": func() { requireNoError(t, c.findFirstLeader().Kill()) },
+	for _, change := range []struct {
+		name  string
+		apply func()
+	}{
+		{"a restart", c.restartNodes},
+		{"a new leader", func() { requireNoError(t, c.findFirstLeader().Kill()) }},
+		{"a split", func() { c.run("split", "--to", "2") }},
+		{"a merge", func() { c.run("merge", "--to", "1") }},
 	} {
-		change()
+		change.apply()
 		c.addHistory(newCount)
 		if sizeBytes := c.takeBase(location); sizeBytes > firstBytes/4 {
-			t.Errorf("after %s, a base wrote %d bytes, expected at most a quarter of the first one's %d", name, sizeBytes, firstBytes)
+			t.Errorf("after %s, a base wrote %d bytes, expected at most a quarter of the first one's %d", change.name, sizeBytes, firstBytes)
 		}
 		c.restartNodes()
 	}
 	requireNoError(t, c.Stop())
-	restoreLocation(t, location).assertHistoryLength(oldCount + 3*newCount)
+	restoreLocation(t, location).assertHistoryLength(oldCount + 4*newCount)
 }
 
 // hideParts removes the parts of the deferred segments of replayed, but the first of each shard, which a node reads at its start.
@@ -171,6 +175,7 @@ func checkDeferredHistory(t *testing.T, location string) {
 	restored := startCluster(t, localcluster.Options{RestoreArguments: []string{directory, "--old-cluster-dead"}, NodeArguments: []string{"--scrub-interval=100ms"}})
 	restored.mintMoney(historyAccount, 1)
 	restored.run("split", "--to", "6")
+	restored.run("merge", "--to", "4")
 	restored.run("audit")
 	requireNoError(t, os.RemoveAll(directory))
 	restored.restartNodes()

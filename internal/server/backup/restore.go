@@ -103,7 +103,7 @@ func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, director
 		path := filepath.Join(directory, listed.Path)
 		// The placeholder of a small run has all of it.
 		if !isReadable[listed.DeferredLocation] {
-			if err := readFirstByte(files, path); err != nil {
+			if err := retryAttempt(context.Background(), func() error { return readFirstByte(files, path) }); err != nil {
 				return fmt.Errorf("give this node access to %s, or restore with --download-history 0: %w", listed.DeferredLocation, err)
 			}
 			isReadable[listed.DeferredLocation] = !deferred.IsRun(path)

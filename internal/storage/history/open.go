@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -47,6 +49,10 @@ type Options struct {
 // whatever was appended later. With nil it creates an empty log.
 func Open(options Options, encodedState []byte) (*Log, error) {
 	l, err := openLog(options, encodedState)
+	for errors.Is(err, diskio.ErrSourceUnavailable) {
+		// The read has already waited.
+		l, err = openLog(options, encodedState)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("history %s: open: %w", options.Directory, err)
 	}
