@@ -55,7 +55,7 @@ func (r repository) writeBase(ctx context.Context, cluster source, written *base
 	if options.formatVersion >= incrementalFormatVersion {
 		upload := &baseUpload{ctx: ctx, repository: r, checks: options.checks, written: written}
 		if output = upload.newTransfer(); options.parent.BaseID != "" {
-			if err := upload.loadParent(options.parent); err != nil {
+			if err := retryAttempt(ctx, func() error { return upload.loadParent(options.parent) }); err != nil {
 				return fmt.Errorf("read the previous base: %w", err)
 			}
 		}

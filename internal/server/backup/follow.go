@@ -124,7 +124,14 @@ func IsContinuous(location string) bool {
 
 // run stores increments until one that began after the end of ctx is verified, or until workContext ends.
 func (f *follower) run(ctx, workContext context.Context) error {
-	if err := f.writer.load(workContext, false); err != nil {
+	err := retryAttempt(ctx, func() error {
+		err := f.writer.load(workContext, false)
+		if err != nil && !isBucketOutage(err) {
+			return permanentError{err}
+		}
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("read the continuous backup: %w", err)
 	}
 	defer f.steps.stopSteps()

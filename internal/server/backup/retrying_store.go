@@ -73,6 +73,12 @@ func isConfigurationError(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported)
 }
 
+// isBucketOutage reports whether a call has reached a bucket, and has failed without being refused. A wrong address is not that.
+func isBucketOutage(err error) bool {
+	_, isResponse := errors.AsType[minio.ErrorResponse](err)
+	return isResponse && !isConfigurationError(err) || errors.Is(err, io.EOF)
+}
+
 // isColdStorageError reports whether a bucket has refused a read because it has moved the object to cold storage.
 func isColdStorageError(err error) bool {
 	response, isResponse := errors.AsType[minio.ErrorResponse](err)

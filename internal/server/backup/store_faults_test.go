@@ -317,3 +317,13 @@ func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		running := s.startCommand(failCalls(operationList, minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, ""))
+		time.Sleep(settleTime)
+		running.store.setFault(nil)
+		time.Sleep(settleTime)
+		s.stopAndRestore(running)
+	})
+}
