@@ -28,7 +28,9 @@ func TestOpenAndDuplicateCheckWaitForTheSourceOfARestoredFile(t *testing.T) {
 	}))
 	log, err := Open(f.options, f.state)
 	requireNoError(t, err)
-	old := f.records[slices.IndexFunc(f.records, func(record *meridianv1.TransactionRecord) bool { return record.Result != nil && len(record.RequestId) > 0 })]
+	old := f.records[slices.IndexFunc(f.records, func(record *meridianv1.TransactionRecord) bool {
+		return record.Result != nil && len(record.RequestId) > 0
+	})]
 	failureCount = 3
 	if found := log.FindRequest(old.Actor, command.RequestID(old.RequestId)); len(found) == 0 || failureCount > 0 {
 		t.Errorf("FindRequest returned %v with %d failures left, expected the record after all failures", found, failureCount)
