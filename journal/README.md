@@ -143,6 +143,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [A consistent cut for backups](backup.md)
 - [Continuous backup](continuous-backup.md)
 - [A catalog for the continuous backup](backup-catalog.md)
+- [Incremental bases](incremental-bases.md)
+- [A restore serves before it has the old history](deferred-history.md)
 - [Nodes store the positions of a backup's log readers](stored-log-readers.md)
 - [Three assumptions about S3](s3-assumptions.md)
 - [Rolling upgrades](rolling-upgrades.md)

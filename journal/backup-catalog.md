@@ -27,9 +27,7 @@ quota, and a restore that waited 30 s for each manifest that it did not need. Ev
 
 ## Incremental bases
 
-The catalog refers to a base only by its manifest's checksum, and the manifest lists each file with its digest. Tables and sealed segments never change, so a later base can give a file a
-location in an earlier base's parts or in the history archive. Its record then lists the bases that it refers to, and `isGarbage` marks their parts too. The retention, the epoch and the
-states need no change. `verifyParts` and `partReader` are the two functions that map a manifest to objects.
+[incremental-bases.md](incremental-bases.md) describes how they were built on this catalog.
 
 ## Cost
 
