@@ -910,12 +910,13 @@
   file: internal/ledger/shard/split.go
   original: "s.sessions.excuseShard(shardRange.Shard)"
   mutated: "_ = shardRange"
-- name: merge-keeps-lower-fences
+- name: merge-leaves-a-revocation-incomplete
   expected_violation: "checker: "
   target: ledger
-  file: internal/ledger/economy/merge.go
-  original: "draining: max(stored.draining, added.draining), revoked: min(stored.revoked, added.revoked)"
-  mutated: "draining: stored.draining, revoked: stored.revoked"
+  test: TestMergeCompletesARevocationThatOnlyOneParentHad
+  file: internal/ledger/shard/merged_state.go
+  original: "range unequalLocations {"
+  mutated: "range unequalLocations[:0] {"
 - name: merge-loses-item-digest
   expected_violation: "audit"
   target: ledger
