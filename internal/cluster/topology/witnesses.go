@@ -12,9 +12,14 @@ import (
 // only the topology group does, and a shard without a trusted quorum waits for its leader.
 const maxShardWitnessCount = 32
 
-// GetConfigurationIndex implements replica.Topology.
+// GetConfigurationIndex implements replica.Topology. For a merged shard it returns the entry that froze it, so old disks from before
+// that entry cannot resume the shard, although no node has a newer replica any more.
 func (a *Agent) GetConfigurationIndex(group replica.GroupID) uint64 {
-	return a.State().FindGroup(uint32(group)).GetConfigurationIndex()
+	return a.State().getRecordedIndex(uint32(group))
+}
+
+func (s State) getRecordedIndex(group uint32) uint64 {
+	return max(s.FindGroup(group).GetConfigurationIndex(), s.FindRetiredShard(group).GetLastIndex())
 }
 
 // ListPossibleVoters implements replica.Topology. A placement is committed before a group moves to it, so a State that a leader has confirmed
