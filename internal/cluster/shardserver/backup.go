@@ -107,7 +107,7 @@ func (b *Backup) Prepare(done func(error)) {
 func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 	s := b.server
 	s.post(func() {
-		if !b.holdsCheckpoints || b.isCut || s.leadership != b.leadership || !s.isCheckpointIdle() || s.isSplitting || s.shard.HasSplit() || s.shard.IsMerging() {
+		if !b.holdsCheckpoints || b.isCut || s.leadership != b.leadership || !s.isCheckpointIdle() || s.isHandingOver || s.shard.HasSplit() || s.shard.IsMerging() {
 			done(nil, errBackupInterrupted)
 			return
 		}

@@ -142,7 +142,7 @@ func (c *activeCheckpoint) closeView() {
 
 // SaveCheckpoint implements replica.Machine.
 func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
-	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
+	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferDuringHandOver(retry) && !s.deferDuringBackup(retry) {
 		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
 	}
 }
@@ -158,10 +158,10 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
 	}
-	active.isUrgent.Store(s.checkpoints.isUrgent || s.isSplitting)
+	active.isUrgent.Store(s.checkpoints.isUrgent || s.isHandingOver)
 	s.checkpoints.active, s.checkpoints.isRequested, s.checkpoints.isUrgent = active, false, false
 	s.shard.BeginCheckpoint(active.batch)
-	if s.nextSplit.isPreparing && !s.isSplitting || s.merge.id != 0 {
+	if s.nextSplit.isPreparing && !s.isHandingOver || s.merge.id != 0 {
 		s.history.IndexAtNextSync()
 	}
 	s.history.Sync(func(state []byte, err error) {
@@ -275,7 +275,7 @@ func (s *Server) limitMemory(entryBytes int) {
 
 // ExportCheckpoint implements replica.Machine. It verifies the files and confirms the state, because another replica will copy them.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
-	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
+	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferDuringHandOver(retry) && !s.deferDuringBackup(retry) {
 		historyState := s.checkpoints.durable.historyState
 		s.exportCheckpoint(directory, s.history.Export, func(checkpoint replica.Checkpoint, err error) {
 			if err == nil {

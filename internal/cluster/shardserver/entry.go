@@ -102,7 +102,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 	if s.isStopped() || index <= s.appliedIndex {
 		return
 	}
-	if s.isSplitting {
+	if s.isHandingOver {
 		s.deferred = append(s.deferred, func() { s.Apply(index, data) })
 		return
 	}

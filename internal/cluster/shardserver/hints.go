@@ -24,7 +24,7 @@ func (p *proposer) takeHints(spare []routing.Call) (calls []routing.Call) {
 
 func (s *Server) serveHints() {
 	// After the end of a period of leadership, setLeadership has taken the calls.
-	if s.leadership == 0 || s.deferWhileSplitting(s.serveHints) {
+	if s.leadership == 0 || s.deferDuringHandOver(s.serveHints) {
 		return
 	}
 	calls := s.proposer.takeHints(s.reads.spareCalls)

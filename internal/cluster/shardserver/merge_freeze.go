@@ -105,7 +105,7 @@ func (s *Server) exportFrozenState() {
 		backlog: s.queries.publisher.CopyBacklog(), directory: s.options.FS.PathJoin(s.directory, mergeDirectoryName), slotCopy: s.merge.slotCopy,
 	}
 	// No checkpoint may replace the exported one meanwhile.
-	s.merge.hasExported, s.merge.slotCopy, s.isSplitting = true, nil, true
+	s.merge.hasExported, s.merge.slotCopy, s.isHandingOver = true, nil, true
 	s.exportCheckpoint(parent.directory, s.history.ExportForMerging, func(_ replica.Checkpoint, err error) {
 		if parent.slotCopy != nil {
 			err, parent.shardRows = errors.Join(err, parent.slotCopy.Stop()), readShardRows(s.store)

@@ -50,7 +50,7 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	if leadership != s.leadership || s.isStopped() {
 		return
 	}
-	if s.isSplitting {
+	if s.isHandingOver {
 		s.deferred = append(s.deferred, func() { s.serveReads(leadership, confirmed) })
 		return
 	}

@@ -46,7 +46,7 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 		for _, entry := range entries {
 			s.Apply(entry.Index, entry.Data)
 		}
-		isReady := func() bool { return !s.isSplitting && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
+		isReady := func() bool { return !s.isHandingOver && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
 		if !s.isStopped() {
 			s.pollUntil(isReady, func() {
 				merge, _ := s.shard.GetFrozenMerge()
@@ -61,7 +61,7 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 func (r *Replayer) Export(directory string, isSkipped func(name string) bool, done func(*meridianv1.ShardCut, error)) {
 	s := r.server
 	s.post(func() {
-		s.pollUntil(func() bool { return s.isCheckpointIdle() && !s.isSplitting }, func() {
+		s.pollUntil(func() bool { return s.isCheckpointIdle() && !s.isHandingOver }, func() {
 			// The topology of the restored cluster knows neither a split nor a merge. The clock advances as in Backup.Prepare.
 			s.shard.AbandonSplit()
 			s.shard.AbandonMerge()
@@ -110,7 +110,7 @@ func (g *replayGroup) ConfirmLeadership(_ replica.Leadership, done func(confirme
 func (g *replayGroup) RequestCheckpoint() {
 	s := g.server
 	s.post(func() {
-		s.pollUntil(func() bool { return s.isCheckpointIdle() && !s.isSplitting }, func() {
+		s.pollUntil(func() bool { return s.isCheckpointIdle() && !s.isHandingOver }, func() {
 			s.beginCheckpoint(s.checkpoints.durable.host, func(error) {})
 		})
 	})

@@ -118,7 +118,7 @@ func (r *replayer) replayLog(log storeddata.Log) {
 		s, name := group.server, fmt.Sprintf("shard %d after entry %d", log.Shard, entry.Index)
 		group.index = entry.Index
 		s.Apply(entry.Index, entry.Data)
-		r.waitUntil(func() bool { return s.appliedIndex == entry.Index && !s.isSplitting })
+		r.waitUntil(func() bool { return s.appliedIndex == entry.Index && !s.isHandingOver })
 		r.observe(fmt.Sprintf("%s: clock %d, closed timestamp %d, %d pending, hash of the channels and their messages %016x", name,
 			s.shard.Clock(), s.shard.GetClosedTimestamp(), s.shard.PendingCount(), xxh3.Hash(s.shard.Channels().Append(nil))), nil)
 		if number%entryCountBetweenReads == 0 || number == len(log.Entries)-1 {

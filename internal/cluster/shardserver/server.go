@@ -70,6 +70,8 @@ type Options struct {
 	// once that is durable or is not needed. After a restart it may be called again for the same child.
 	// It runs on any goroutine.
 	OnSplit func(child Child, done func())
+	// HasCachedFiles says that the node has just derived the replica from its parents, so that its files are in the page cache.
+	HasCachedFiles bool
 	// Merges is shared by the replicas of a node. It may be nil if no shard is merged.
 	Merges *MergeCombiner
 	// Revocations, if set, is the node's list of revoked credentials.
@@ -141,11 +143,11 @@ type Server struct {
 	appliedIndex uint64
 	nextSplit    splitPreparation
 	merge        mergeState
-	// isSplitting is true while the state of a split or a merge is handed over, and deferred holds the host's calls meanwhile.
-	isSplitting bool
-	deferred    []func()
-	lifecycle   lifecycle
-	version     shardVersion
+	// isHandingOver is true while the state of a split or a merge is handed over, and deferred holds the host's calls meanwhile.
+	isHandingOver bool
+	deferred      []func()
+	lifecycle     lifecycle
+	version       shardVersion
 	// backup is the backup in progress, or nil.
 	backup *Backup
 	// runContext ends when the replica fails or is closed.
@@ -209,7 +211,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		return nil, replica.Checkpoint{}, err
 	}
 	if s.shard.GetTakenSplit() != nil {
-		s.isSplitting = true
+		s.isHandingOver = true
 		s.post(s.handOverSplit)
 	} else if err := s.deleteForeignRows(s.shard.Slots()); err != nil {
 		return nil, replica.Checkpoint{}, err
@@ -233,7 +235,9 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 		return err
 	}
 	// A checkpoint of all resident rows has about a quarter of their size in memory.
-	s.store.PreloadNewestTables(s.memoryLimitBytes / 3)
+	if !s.options.HasCachedFiles {
+		s.store.PreloadNewestTables(s.memoryLimitBytes / 3)
+	}
 	historyOptions := s.options.History
 	historyOptions.FS, historyOptions.Directory = fs, fs.PathJoin(s.directory, historyDirectoryName)
 	historyOptions.Runtime = failureRuntime{s.options.Runtime, fail}
@@ -355,7 +359,7 @@ func (s *Server) publishStats(entryCount uint64) {
 func (s *Server) SetLeadership(leadership replica.Leadership) {
 	if s.isStopped() {
 		leadership = 0
-	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
+	} else if s.deferDuringHandOver(func() { s.SetLeadership(leadership) }) {
 		return
 	}
 	s.leadership, s.transmitter, s.nextSplit.input, s.merge.input = leadership, nil, nil, nil

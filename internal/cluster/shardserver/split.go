@@ -21,19 +21,19 @@ type Child struct {
 	Index     uint64
 }
 
-// deferWhileSplitting reports whether a split is being handed over, and if so runs task afterwards.
+// deferDuringHandOver reports whether the state of a split or a merge is being handed over, and if so runs task afterwards.
 // The parent's state must stay at the split's entry until a checkpoint holds it.
-func (s *Server) deferWhileSplitting(task func()) bool {
-	if s.isSplitting {
+func (s *Server) deferDuringHandOver(task func()) bool {
+	if s.isHandingOver {
 		s.deferred = append(s.deferred, task)
 	}
-	return s.isSplitting
+	return s.isHandingOver
 }
 
 // handOverSplit checkpoints the state of a split that was just taken, and passes a copy to the node.
 // A crash at any point repeats it, because the split stays in the state until a later checkpoint.
 func (s *Server) handOverSplit() {
-	s.isSplitting = true
+	s.isHandingOver = true
 	s.checkpoints.active.endPacing()
 	if !s.isCheckpointIdle() {
 		s.postAfter(pollInterval, s.handOverSplit)
@@ -71,7 +71,7 @@ func (s *Server) finishSplit(childDirectory string) {
 // finishHandOver runs the deferred tasks.
 func (s *Server) finishHandOver() {
 	deferred := s.deferred
-	s.isSplitting, s.deferred = false, nil
+	s.isHandingOver, s.deferred = false, nil
 	for _, task := range deferred {
 		task()
 	}

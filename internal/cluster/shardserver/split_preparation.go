@@ -49,7 +49,7 @@ func (s *Server) continueSplitPreparation() {
 	next := &s.nextSplit
 	switch {
 	case next.isCopying:
-	case next.isPreparing && !next.hasStartedCopy && !s.isSplitting:
+	case next.isPreparing && !next.hasStartedCopy && !s.isHandingOver:
 		s.copyOpenSegment()
 	case next.input != nil:
 		s.proposer.addEncodedInput(next.input)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,6 +98,8 @@ type Core struct {
 	host      *replica.Host
 	machineFS vfs.FS
 	growth    growthTracker
+	// derivedShard is the result of the last split or merge, until it is opened.
+	derivedShard atomic.Uint32
 
 	mutex    sync.Mutex
 	machines map[command.ShardID]*shardMachine
@@ -265,7 +268,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	options.Runtime, options.GetTimeBounds = c.clock, c.clock.GetTimeBounds
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
-	options.SendReturnPaths = c.router.SendReturnPaths
+	options.SendReturnPaths, options.HasCachedFiles = c.router.SendReturnPaths, c.derivedShard.CompareAndSwap(uint32(id), 0)
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {
 		return nil, checkpoint, err
@@ -336,6 +339,7 @@ func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
 
 func (c *Core) createChild(child shardserver.Child, done func()) {
 	c.router.SetSlotMap(child.SlotMap)
+	c.derivedShard.Store(uint32(child.Child))
 	parent := replica.GroupID(child.Parent)
 	options := replica.BootstrapOptions{Group: replica.GroupID(child.Child), Parent: &parent, Directory: child.Directory, Index: child.Index}
 	c.agent.BootstrapChild(options, child.Metadata, done)

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -30,11 +29,10 @@ func (c *Core) proposeMerge(id command.ShardID, merge topology.Merge, metadata [
 	}
 }
 
+// createMergedShard treats the merged shard as a child of its upper parent, whose voters it has.
 func (c *Core) createMergedShard(merged shardserver.Merged, done func()) {
-	c.router.SetSlotMap(merged.SlotMap)
-	parent := replica.GroupID(merged.Upper)
-	options := replica.BootstrapOptions{Group: replica.GroupID(merged.Merged), Parent: &parent, Directory: merged.Directory, Index: merged.Index}
-	c.agent.BootstrapChild(options, merged.Metadata, done)
+	split := shard.Split{SlotMap: merged.SlotMap, Child: merged.Merged, Metadata: merged.Metadata}
+	c.createChild(shardserver.Child{Parent: merged.Upper, Split: split, Directory: merged.Directory, Index: merged.Index}, done)
 }
 
 // routeMerges follows the update of the router's slot map.
