@@ -19,7 +19,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/correction"
 )
 
-const traceReportInterval = 5 * time.Second
+const (
+	traceReportInterval = 5 * time.Second
+	// maxPrintedTypeCount bounds the table of a summary, since crafts can reach hundreds of item types.
+	maxPrintedTypeCount = 20
+)
 
 func newCorrectionCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -178,8 +182,15 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(plan.Balances) > 0 {
 		fmt.Fprintln(table, "ITEM TYPE\tMINTED\tPRODUCED\tIN STACKS\tIN BOOKS\tCRAFTED\tCONSUMED\tCORRECTED\tBY OTHER TICKETS")
-		for _, b := range plan.Balances {
+		// The types with faulty mints come first.
+		balances := slices.Concat(
+			slices.DeleteFunc(slices.Clone(plan.Balances), func(b correction.Balance) bool { return b.Minted == "0" }),
+			slices.DeleteFunc(slices.Clone(plan.Balances), func(b correction.Balance) bool { return b.Minted != "0" }))
+		for _, b := range balances[:min(len(balances), maxPrintedTypeCount)] {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", b.ItemType, b.Minted, b.Produced, b.InStacks, b.InBooks, b.Crafted, b.Consumed, b.Corrected, b.CorrectedElsewhere)
+		}
+		if len(balances) > maxPrintedTypeCount {
+			fmt.Fprintf(table, "A plan's file has %d further item types.\n", len(balances)-maxPrintedTypeCount)
 		}
 		fmt.Fprintln(table)
 	}

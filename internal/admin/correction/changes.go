@@ -143,6 +143,15 @@ type reversal struct {
 	// undone counts the units of each origin whose past is to be reversed.
 	undone map[*origin]*big.Int
 	due    map[uint64]changes
+	// restorations await the attributes of their items.
+	restorations []restoration
+}
+
+// restoration is restoredQuantity clean units of an input of the craft at position.
+type restoration struct {
+	input
+	restoredQuantity *big.Int
+	position         position
 }
 
 func (r *reversal) addChange(account uint64, key changeKey, amount *big.Int) {
@@ -177,9 +186,12 @@ func (t *trace) computeDueChanges(ctx context.Context) (map[uint64]changes, erro
 		}
 		if source.sale != nil {
 			r.reverseSale(source.sale, quantity)
-		} else if err := r.reverseCraft(ctx, source.craft, quantity); err != nil {
-			return nil, err
+		} else {
+			r.reverseCraft(source.craft, quantity)
 		}
+	}
+	if err := r.addRestorations(ctx); err != nil {
+		return nil, err
 	}
 	for wallet, amount := range t.mintedMoney {
 		r.addMoney(wallet, new(big.Int).Neg(amount))
@@ -205,7 +217,7 @@ func (r *reversal) reverseSale(sold *sale, quantity *big.Int) {
 }
 
 // reverseCraft reverses the share of made that quantity is of its outputs. Without outputs, it reverses the faulty share of its inputs.
-func (r *reversal) reverseCraft(ctx context.Context, made *craft, quantity *big.Int) error {
+func (r *reversal) reverseCraft(made *craft, quantity *big.Int) {
 	total := &made.outputQuantity
 	if total.Sign() == 0 {
 		quantity, total = new(big.Int), new(big.Int)
@@ -226,12 +238,25 @@ func (r *reversal) reverseCraft(ctx context.Context, made *craft, quantity *big.
 			r.undoUnits(faulty.origin, getShare(faulty.quantity, quantity, total))
 		}
 		if restored := getShare(burned.quantity-burned.getFaultyQuantity(), quantity, total); hasOutputs && restored.Sign() > 0 {
-			attributes, err := r.findAttributes(ctx, burned.itemID, made.position)
-			if err != nil {
-				return err
-			}
-			r.addChange(burned.account, changeKey{changeRestoration, burned.itemType, attributes}, restored)
+			r.restorations = append(r.restorations, restoration{burned, restored, made.position})
 		}
+	}
+}
+
+func (r *reversal) addRestorations(ctx context.Context) error {
+	var itemIDs []uint64
+	for _, restored := range r.restorations {
+		itemIDs = append(itemIDs, restored.itemID)
+	}
+	if err := r.loadAttributes(ctx, itemIDs); err != nil {
+		return err
+	}
+	for _, restored := range r.restorations {
+		attributes, err := r.findAttributes(restored.itemID, restored.position)
+		if err != nil {
+			return err
+		}
+		r.addChange(restored.account, changeKey{changeRestoration, restored.itemType, attributes}, restored.restoredQuantity)
 	}
 	return nil
 }

@@ -109,13 +109,23 @@ type attributeChange struct {
 	attributes string
 }
 
-// findAttributes returns the attributes that itemID had at the end of the traced transaction at target, or when that deleted it.
-func (t *trace) findAttributes(ctx context.Context, itemID uint64, target position) (_ string, err error) {
-	if t.attributes[itemID] == nil {
-		if t.attributes[itemID], err = t.readAttributeChanges(ctx, itemID); err != nil {
-			return "", err
-		}
+// loadAttributes reads the changes of those of itemIDs that the cache lacks. It modifies itemIDs.
+func (t *trace) loadAttributes(ctx context.Context, itemIDs []uint64) error {
+	slices.Sort(itemIDs)
+	itemIDs = slices.DeleteFunc(slices.Compact(itemIDs), func(itemID uint64) bool { return t.attributes[itemID] != nil })
+	lists := make([][]attributeChange, len(itemIDs))
+	err := runConcurrently(len(itemIDs), func(index int) (err error) {
+		lists[index], err = t.readAttributeChanges(ctx, itemIDs[index])
+		return err
+	})
+	for index, itemID := range itemIDs {
+		t.attributes[itemID] = lists[index]
 	}
+	return err
+}
+
+// findAttributes returns the attributes that the loaded itemID had at the end of the traced transaction at target, or when that deleted it.
+func (t *trace) findAttributes(itemID uint64, target position) (string, error) {
 	for _, change := range t.attributes[itemID] {
 		if !change.position.isAfter(target) {
 			return change.attributes, nil
