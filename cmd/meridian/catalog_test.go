@@ -25,6 +25,13 @@ func writeTemporaryFile(t *testing.T, content string) string {
 	return path
 }
 
+func (r commandRunner) expectSuccess(line string) {
+	r.t.Helper()
+	if output := r.expectOutput("(.*)", line); strings.Contains(output, "error: ") {
+		r.t.Fatalf("%s: output %q, expected no error", line, output)
+	}
+}
+
 // expectCatalogOnEveryShard mints an undefined type into accounts that are spread over the slots.
 func (r commandRunner) expectCatalogOnEveryShard() {
 	r.t.Helper()
@@ -61,17 +68,19 @@ func TestCatalogCommandPublishesEachVersionOnce(t *testing.T) {
 	r.expectOutput("created_item_ids", "compensate 1 --item 41=1 --ticket SUP-1")
 }
 
-func TestLargeCatalogSurvivesSplitsAndARestore(t *testing.T) {
+func TestLargeCatalogSurvivesSplitsMergesAndARestore(t *testing.T) {
 	r := startCommandRunner(t)
 	var rules []string
 	for index := range 80_000 {
 		rules = append(rules, fmt.Sprintf(`{"type": %d, "max_stack": %d}`, 100+index, 1+index))
 	}
 	r.expectOutput("is enforced", "catalog publish "+writeTemporaryFile(t, `{"version": 5, "item_types": [`+strings.Join(rules, ",")+"]}"))
-	r.expectOutput("", "split --to 5")
+	r.expectSuccess("split --to 5")
+	r.expectCatalogOnEveryShard()
+	r.expectSuccess("merge --to 3")
 	r.expectCatalogOnEveryShard()
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
-	r.expectOutput("", "backup "+backupDirectory)
+	r.expectSuccess("backup " + backupDirectory)
 
 	restored := commandRunner{t, clustertest.Start(t, localcluster.Options{RestoreArguments: []string{backupDirectory, "--old-cluster-dead"}})}
 	restored.expectCatalogOnEveryShard()

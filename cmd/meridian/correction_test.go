@@ -35,6 +35,7 @@ func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
 	}
 	for original, replacement := range map[string][2]string{
 		`"cluster_id": "`:  {`"cluster_id": "0`, "is a plan of cluster"},
+		`"selection"`:      {`,`, "line 4: invalid character"},
 		`"burns"`:          {`"burn"`, `unknown field "burn"`},
 		`"quantity": "90"`: {`"quantity": "-90"`, `"-90" is not a decimal number`},
 	} {

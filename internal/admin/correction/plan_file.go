@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,17 +22,21 @@ func (p *Plan) Write(output io.Writer) error {
 
 // ReadPlan returns the plan in the file at path, which an operator may have edited.
 func ReadPlan(path string) (*Plan, error) {
-	file, err := os.Open(path)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	decoder, plan := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop))), new(Plan)
+	decoder, plan := json.NewDecoder(bytes.NewReader(content)), new(Plan)
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(plan); err == nil && decoder.More() {
 		err = errors.New("more text follows its end")
 	}
-	if err == nil {
+	if syntaxError, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
+		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(syntaxError.Offset-1, 0)], []byte("\n")), err)
+	} else if err == nil {
 		err = plan.validate()
 	}
 	if err != nil {

@@ -218,6 +218,13 @@ var ticketCorruptions = []corruption{
 	{name: "a ticket is paid twice to one account", expected: checker.PromiseTickets, evidence: "twice", apply: func(s *scenario) {
 		s.appendCopy(s.getRecord("compensation after ticket")).RequestId[0]++
 	}},
+	{name: "a plan corrects an account twice", expected: checker.PromiseTickets, evidence: "corrects account", apply: func(s *scenario) {
+		for index := range byte(2) {
+			copied := s.appendCopy(s.getRecord("compensation after ticket"))
+			copied.Kind, copied.Metadata = "correction", []byte(`{"ticket":"INC-1","plan":"7","last":true}`)
+			copied.RequestId[0] += 1 + index
+		}
+	}},
 	{name: "a ticket has two first accounts", expected: checker.PromiseTickets, isOnlyPromise: true, evidence: "second first account", apply: func(s *scenario) {
 		s.getRecord("ticket_extension").Kind, s.getAction("ticket_extension").GetTransaction().Kind = "ticket", "ticket"
 	}},

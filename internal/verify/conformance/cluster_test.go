@@ -30,6 +30,7 @@ func TestCluster(t *testing.T) {
 	c.service, err = client.Dial(t.Context(), client.Options{Credentials: credentials})
 	requireNoError(t, err)
 	defer c.service.Close()
+	c.publishTestCatalog(t)
 	// The other tests abandon sessions, and while many are overdue, a shard postpones each expiry by five timeouts.
 	t.Run("paused instance", func(t *testing.T) {
 		runInSequence(t, func(t *testing.T, tested sdk) {
@@ -45,6 +46,7 @@ func TestCluster(t *testing.T) {
 			"handoff":          c.testHandoff,
 			"replaced session": c.testReplacedSession,
 			"regional markets": c.testRegionalMarkets,
+			"catalog rules":    c.testCatalogRules,
 			"contracts":        c.testContracts,
 			"pages":            c.testPages,
 			"notifications":    c.testNotifications,
