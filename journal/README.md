@@ -129,6 +129,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Shared accounts and contracts](shared-accounts.md)
 - [Notifications](notifications.md)
 - [Containing a faulty instance or a cheat](containment.md)
+- [A catalog of item types and currencies](item-catalog.md)
+- [Undoing a faulty build](corrections.md)
 
 ## Operations
 

@@ -1,0 +1,45 @@
+# Undoing a faulty build
+
+**Problem.** After 200 faulty mints and 2,991 further actions, `inspect descendants` missed 223 of 343 affected stacks, because it stops at a book. It also has no quantities: every later split of a merged
+stack is a descendant. In four runs of that incident in `correction/incident_test.go`, it missed 379 to 420 of 727 to 752 stacks, and all 27 to 67 orders and payables.
+
+## The trace
+
+| Option | Result |
+|---|---|
+| Extend the search of descendants through the books | Not built. Quantities need the serial order across items, and each item is read at its own instant. Those searches took 1.7 to 2.0 s for the incident. |
+| A mark on each unit, in the ledger | Not built. It costs the commit path, and the mints are known to be faulty only afterwards. |
+| **Replay the feed** | Chosen. One instant, exact totals, 0.3 to 0.4 s for the incident. It reads every transaction since the first mint. |
+
+Units have no identity, so a rule picks those that leave a stack. *Faulty first* needs no stack sizes, but lets a player with 1,000 clean units pass 100 faulty ones to a buyer and keep the rest. *Pro rata* reaches
+everyone who ever got a part of the stack. **Clean first** reaches the fewest, and needs the size of a stack from before the trace, which its own history gives.
+
+A craft is selected by kind. The provenance counts every transaction that burns and mints, which would make a wreck faulty, and its correction would give the victim the ship back.
+
+## Applying
+
+| Option | Result |
+|---|---|
+| Execute the plan's list of stacks, with their versions | Not built. An online player's stacks change within seconds of the plan. Without versions, it burns clean units. |
+| Freeze every account from the plan on | Not built. It stops thousands of players for as long as the review takes. |
+| **Trace again, and do the lesser of the step and of what is due** | Chosen. It reads the feed twice. A repeat, an older plan and a partial run all follow from one subtraction, with no state outside the ledger. |
+
+The first version let another ticket select the same mints, and counted its burns as done. That charged faulty money twice, and made two incidents in one stack burn too few. Each correction now records its selection: a
+ticket's may only grow, and another ticket's may not overlap it.
+
+A lease is taken only after a rejection. Holding it without items returns the stacks, and keeps the instance from taking them again before the burn.
+
+## Figures
+
+On a guest that other jobs kept at a load average of 60 to 110.
+
+| Change | Before | After |
+|---|---|---|
+| Cache the sizes of stacks from the feed. Two concurrent runs of the incident's plan, while 40 players act without pause | 17.6 s | 14.8 s |
+| Then cancel orders once in a round, and cache attributes by item. The two were not measured apart | 14.8 s | 1.7 s |
+| Read attributes 32 at a time. A plan for 47,238 mints and 471,102 transactions of `peak` | 39.7 s | 10.6 s |
+
+The first guess, the lookups of sizes, was wrong. A round could wait up to 5 s for players who placed a new order as soon as one was cancelled, and each craft read its input's whole history again.
+
+In that `peak` run, the first plan had 21,029 accounts and was applied in 72 s, before the last change. The bots had gone on for 10 s after the plan, so a second one had 2,697 accounts, and then nothing was due and the audit passed.
+The feed alone takes 1.5 s of the 10.6. Most of the rest should be the sequential reads of stack sizes, which could be made ahead for each batch.
