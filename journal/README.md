@@ -203,6 +203,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Review of the tests that changed after a3c38c8](changed-tests.md)
 - [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
 - [The checker missed a commit after a service's closure](checker-closure-of-a-shared-id.md)
+- [The checker refused a valid rejection](checker-misplaced-arrival.md)
 - [The checker ignored lookups by transaction ID, and code 106 of a checkout](checker-lookups-by-id.md)
 - [The checker reported a resolved `open_session` as a lost action](checker-resolved-sessions.md)
 - [The checker applied `without_session` to an instance](checker-role-of-a-resolution.md)

@@ -294,6 +294,10 @@ func (e *execution) executeArrival(operation *meridianv1.Operation, source, crea
 	if container == 0 {
 		return
 	}
+	if e.step.record == nil && e.account.getItems().find(createdID) != nil {
+		// The source lacks an item that this account has. What would arrive is another item, and this one stays in its container.
+		createdID = firstPlaceholderID - uint64(len(e.createdIDs))
+	}
 	e.placeItem(item{id: createdID, container: container, quantity: 1}, target)
 	e.markShipped(createdID)
 	if e.step.record == nil {
