@@ -3,10 +3,12 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -93,8 +95,14 @@ type Rules struct {
 	marketLocations       map[uint32]uint64
 }
 
+// lastDecoded lets the replicas of a process share one copy of a catalog, in memory and in the CPU cache.
+var lastDecoded atomic.Pointer[Rules]
+
 // Decode returns the rules of an encoded meridianv1.Catalog that a command.Compiler has validated and sorted. It copies encoded.
 func Decode(encoded []byte) (*Rules, error) {
+	if shared := lastDecoded.Load(); shared != nil && bytes.Equal(shared.encoded, encoded) {
+		return shared, nil
+	}
 	var catalog meridianv1.Catalog
 	if err := catalog.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("catalog of %d bytes: %w", len(encoded), err)
@@ -114,6 +122,7 @@ func Decode(encoded []byte) (*Rules, error) {
 	}
 	rules.itemTypes.finish()
 	rules.currencies.finish()
+	lastDecoded.Store(rules)
 	return rules, nil
 }
 
