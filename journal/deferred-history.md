@@ -47,6 +47,9 @@ for each, and with 12 probably because the machine had no more. The interval of 
 The full world has 38 GB of rows. With 6 GB of downloaded and 6 GB of replayed history, that is 180 s at 3.6 s for each GB. So a restore serves after about 6 minutes, **extrapolated** tenfold in the log and 25-fold in the bytes. It assumes
 10 Gbit/s to the store, and rows that the replay finds in memory as it did here.
 
+What grows with the age is the number of placeholders, each of which is synced three times. With 6,900 segments of 8 KiB in 4 shards, on 8 busy cores, a cluster served after 13.8 s, and after 11.7 s with everything downloaded:
+so small a file gains nothing. Without an archive a day adds 8,600 segments, so at most 17 s.
+
 ## What went wrong
 
 - The fetch took one path for each digest, to avoid two writers on one file. After a restore the halves of an earlier split have equal *copies*, so the status reported nothing left while placeholders remained, and a test that then

@@ -41,6 +41,8 @@ the removed ones: a damage in a part that they all share is not made worse by th
 The history's share is level. The tables are the larger share at this short interval, since each checkpoint writes every online account again, and they rise with the rows, which grew from 143 to about 600 MB. They are bounded by the rows
 whatever the interval. The manifest was 76 kB at the end.
 
+With segments of 8 KiB, an idle cluster of 6,900 files and 103 MB had a first base of 9.9 s while each shard wrote one part at a time, and of 3.3 s with 16 writes in flight. Each later base took 0.6 s and wrote 27 kB of parts.
+
 The default interval is 10 minutes, from [the restore's time](deferred-history.md#figures). At the game's load that is, computed, 5.5 GB of history and some GB of tables, so a base runs for about a third of the time at 64 MiB/s.
 A running base cost about 1 ms of p99 in [an earlier measurement](continuous-backup.md); the machine was too busy to repeat that.
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,6 +104,9 @@ func verifyDirectory(command *cobra.Command, directory string) (*backup.Backup, 
 	fmt.Fprintf(command.OutOrStdout(), "Verified %s.\n", describeBackup(source.Manifest))
 	printCut(command, source.Manifest)
 	printArchiveDependency(command, source)
+	if locations := slices.Sorted(maps.Keys(source.SumDeferredBytes())); len(locations) > 0 {
+		return nil, fmt.Errorf("%s is the --output of a restore, whose old history is in %s: verify the continuous backup instead", directory, strings.Join(locations, " and "))
+	}
 	return source, nil
 }
 

@@ -42,31 +42,31 @@ func (b base) describeShard(shard *meridianv1.ShardBackup) string {
 type baseOptions struct {
 	formatVersion  uint32
 	bytesPerSecond int64
-	// parent is the zero value if there is none.
+	// parent is the zero value if there is none, and before incrementalFormatVersion.
 	parent record
 	checks *partChecks
 }
 
 // writeBase stores a backup of cluster, reads each new object back, and sets the manifest and checksum of written.
 func (r repository) writeBase(ctx context.Context, cluster source, written *base, options baseOptions) (err error) {
-	// A short outage must not discard the transfer.
-	retrying := repository{newRetryingStore(ctx, r.store)}
-	output := r.newConcatenatedTransfer(ctx, written)
+	output, upload := r.newConcatenatedTransfer(ctx, written), newBaseUpload(ctx, r, options.checks, written)
 	if options.formatVersion >= incrementalFormatVersion {
-		upload := &baseUpload{ctx: ctx, repository: r, checks: options.checks, written: written}
-		if output = upload.newTransfer(); options.parent.BaseID != "" {
-			if err := retryAttempt(ctx, func() error { return upload.loadParent(options.parent) }); err != nil {
-				return fmt.Errorf("read the previous base: %w", err)
-			}
+		output = upload.newTransfer()
+	}
+	if options.parent.BaseID != "" {
+		if err := retryAttempt(ctx, func() error { return upload.loadParent(options.parent) }); err != nil {
+			return fmt.Errorf("read the previous base: %w", err)
 		}
 	}
 	output.bytesPerSecond = options.bytesPerSecond
-	if written.manifest, err = cluster.copyBase(ctx, output); err != nil {
+	written.manifest, err = cluster.copyBase(ctx, output)
+	// No part is written after the base has failed, when its record is removed.
+	if err = cmp.Or(upload.writes.Wait(), err); err != nil {
 		return err
 	}
 	written.manifest.FormatVersion, written.manifest.ParentBaseId = options.formatVersion, written.parentID
 	// The store may have lost a part since it was read back.
-	listing, err := retrying.listParts()
+	listing, err := repository{newRetryingStore(ctx, r.store)}.listParts()
 	if err == nil {
 		err = listing.verifyBase(written)
 	}

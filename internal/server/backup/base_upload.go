@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
@@ -24,17 +26,26 @@ type baseUpload struct {
 	repository repository
 	checks     *partChecks
 	written    *base
+	// writes ends ctx at its first error. The owner waits for it.
+	writes *errgroup.Group
 
 	// filesByFingerprint and filesByPath have the parent's files, also those with an unusable part.
 	filesByFingerprint map[string]*meridianv1.BackupFile
 	filesByPath        map[shardPath]*meridianv1.BackupFile
-	// partsByDigest maps a digest to the *meridianv1.BackupPart of the parent or of this base that is intact.
+	// partsByDigest maps a digest to the *meridianv1.BackupPart that is intact in the parent, or that this base writes.
 	partsByDigest sync.Map
 }
 
 type shardPath struct {
 	shard uint32
 	path  string
+}
+
+func newBaseUpload(ctx context.Context, output repository, checks *partChecks, written *base) *baseUpload {
+	upload := &baseUpload{repository: output, checks: checks, written: written}
+	upload.writes, upload.ctx = errgroup.WithContext(ctx)
+	upload.writes.SetLimit(concurrentRequestCount)
+	return upload
 }
 
 // loadParent makes the intact parts of parent available. It reads all of them if parent is not verified, or one is known to be
@@ -111,19 +122,25 @@ func (u *baseUpload) findStoredFile(listed *meridianv1.BackupFile) *meridianv1.B
 	return stored
 }
 
-// storePart writes content, unless an intact part has it.
+// storePart starts to write content, unless an intact part has it. If a write fails, so does the base.
 func (u *baseUpload) storePart(content []byte) (*meridianv1.BackupPart, error) {
 	digest := digestPart(content)
-	if part := u.findIntactPart(digest); part != nil {
-		return part, nil
+	stored, isStored := u.partsByDigest.LoadOrStore(digest, &meridianv1.BackupPart{Name: u.written.getPartName(digest), SizeBytes: int64(len(content))})
+	part := stored.(*meridianv1.BackupPart)
+	if !isStored {
+		content := bytes.Clone(content)
+		u.writes.Go(func() error {
+			err := u.ctx.Err()
+			if err == nil {
+				err = u.repository.createVerifiedObject(u.ctx, part.Name, content)
+			}
+			if err == nil {
+				u.checks.addWrittenPart(part.Name)
+			}
+			return err
+		})
 	}
-	part := &meridianv1.BackupPart{Name: u.written.getPartName(digest), SizeBytes: int64(len(content))}
-	if err := u.repository.createVerifiedObject(u.ctx, part.Name, content); err != nil {
-		return nil, err
-	}
-	u.checks.addWrittenPart(part.Name)
-	u.partsByDigest.Store(digest, part)
-	return part, nil
+	return part, context.Cause(u.ctx)
 }
 
 // newTransfer keeps the parts of a failed attempt for the next one.

@@ -171,6 +171,7 @@ func checkDeferredHistory(t *testing.T, location string) {
 	}
 	replayed, err := backup.Open(directory)
 	requireNoError(t, err)
+	assertCommandFails(t, "verify the continuous backup instead", "backup", "verify", directory)
 	restoreParts := hideParts(t, replayed, location)
 	restored := startCluster(t, localcluster.Options{RestoreArguments: []string{directory, "--old-cluster-dead"}, NodeArguments: []string{"--scrub-interval=100ms"}})
 	restored.mintMoney(historyAccount, 1)

@@ -330,12 +330,12 @@ func TestGrowingFileHasABoundedNumberOfParts(t *testing.T) {
 	for step := range uint64(stepCount) {
 		content = append(content, bytes.Repeat([]byte{byte(step)}, stepBytes)...)
 		written := newBase(position{1, step})
-		upload := &baseUpload{ctx: t.Context(), repository: store, checks: new(partChecks), written: written}
+		upload := newBaseUpload(t.Context(), store, new(partChecks), written)
 		writer := upload.newTransfer().newWriter(1)
 		err := errors.Join(upload.loadParent(parent), writer.writePart(path, content), writer.writePart("rows/table", nil))
 		files, finishError := writer.finish()
 		written.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion, Shards: []*meridianv1.ShardBackup{{Cut: newTestCut(1), Files: files}}}
-		if err = errors.Join(err, finishError, store.writeManifest(t.Context(), written)); err != nil {
+		if err = errors.Join(err, finishError, upload.writes.Wait(), store.writeManifest(t.Context(), written)); err != nil {
 			t.Fatal(err)
 		}
 		var stored []byte
