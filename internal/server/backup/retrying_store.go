@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -76,7 +79,11 @@ func isConfigurationError(err error) bool {
 // isBucketOutage reports whether a call has reached a bucket, and has failed without being refused. A wrong address is not that.
 func isBucketOutage(err error) bool {
 	_, isResponse := errors.AsType[minio.ErrorResponse](err)
-	return isResponse && !isConfigurationError(err) || errors.Is(err, io.EOF)
+	_, isTransportError := errors.AsType[*url.Error](err)
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	networkError, _ := errors.AsType[*net.OpError](err)
+	isWrongAddress := networkError != nil && networkError.Op == "dial" || isCertificateError || errors.Is(err, http.ErrSchemeMismatch)
+	return isResponse && !isConfigurationError(err) || isTransportError && !isWrongAddress
 }
 
 // isColdStorageError reports whether a bucket has refused a read because it has moved the object to cold storage.

@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -319,11 +321,23 @@ func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
 }
 
 func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
+	// The client replaces an EOF by an error of its own.
+	for _, outage := range []error{minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, &url.Error{Op: "Get", Err: errors.New("connection closed")}} {
+		runSimulation(t, func(s *simulation) {
+			running := s.startCommand(failCalls(operationList, outage, ""))
+			time.Sleep(settleTime)
+			running.store.setFault(nil)
+			time.Sleep(settleTime)
+			s.stopAndRestore(running)
+		})
+	}
+}
+
+func TestCommandReportsAWrongBucketAddressAtOnce(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
-		running := s.startCommand(failCalls(operationList, minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, ""))
-		time.Sleep(settleTime)
-		running.store.setFault(nil)
-		time.Sleep(settleTime)
-		s.stopAndRestore(running)
+		refusal, startTime := &url.Error{Op: "Get", Err: &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}}, time.Now()
+		if err := s.startCommand(failCalls(operationList, refusal, "")).wait(); err == nil || time.Since(startTime) > 0 {
+			s.Errorf("the command returned %v after %v, expected an error at once", err, time.Since(startTime))
+		}
 	})
 }
