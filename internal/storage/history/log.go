@@ -97,7 +97,7 @@ type Log struct {
 	// mutex protects the remaining fields, and is never held during I/O.
 	mutex   sync.Mutex
 	version *version
-	// buffers has the pages that may not be in a file yet. Its elements are never overwritten.
+	// buffers has the pages that may not be in a file yet. It is never empty, and its elements are never overwritten.
 	buffers []*pageBuffer
 	jobs    []job
 	// hasJobTask is true while a background task is due to run the jobs.
@@ -159,11 +159,13 @@ func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAd
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.
 func (l *Log) replaceBuffer() *pageBuffer {
+	// A running task may remove the full buffer as soon as its job is queued.
+	added := l.addBuffer()
 	l.queuePages(l.tail.pageNumber)
 	if l.tail.pageNumber%l.segments.pagesPerSegment < l.bufferPageCount {
 		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 	}
-	return l.addBuffer()
+	return added
 }
 
 func (l *Log) addBuffer() *pageBuffer {
