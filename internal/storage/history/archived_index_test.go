@@ -395,3 +395,16 @@ func TestJobOfAFormerLeaderEndsOnceItsReceiptsAreDeleted(t *testing.T) {
 		t.Fatalf("advanceIndex returned %v, expected no error and the removal of the job", err)
 	}
 }
+
+// dropIndex reads the version first, so a checkpoint can confirm a later manifest before it reads catalogedPageCount.
+func TestIndexDropWaitsForAVersionWithTheConfirmedRuns(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+	f := replicas[0]
+	f.log.SetLeader(false)
+	replicas.grow(1, 1000)
+	f.log.archiveProgress.catalogedPageCount.Store(f.log.getFirstLocalPage())
+	hasAdvanced, err := f.log.dropIndex()
+	if hasReceipt := slices.Contains(f.listFileNames(), makeReceiptName(0)); hasAdvanced || err != nil || !hasReceipt {
+		t.Fatalf("dropIndex returned %t and %v, and the log has receipt 0: %t, expected no step and the receipt", hasAdvanced, err, hasReceipt)
+	}
+}

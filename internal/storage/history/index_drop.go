@@ -29,7 +29,8 @@ func (l *Log) dropIndex() (hasAdvanced bool, err error) {
 	dueAddress := makeAddress(min(progress.catalogedPageCount.Load(), l.getFirstLocalPage()), 0)
 	if verification.endAddress < dueAddress {
 		verified := findArchivedRun(current.archived, verification.endAddress)
-		if verified.objects.archivedRun == progress.index.damaged && progress.index.isAppending() {
+		// verified is nil if the confirmed manifest is newer than current.
+		if verified == nil || verified.objects.archivedRun == progress.index.damaged && progress.index.isAppending() {
 			return false, nil
 		}
 		if err := l.verifyArchivedPart(verified); err != nil {
