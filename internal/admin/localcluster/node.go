@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -345,9 +346,17 @@ func (n *Node) describeExit(exitError error) error {
 		exitError = errors.New("exit status 0")
 	}
 	log, readError := os.ReadFile(n.LogPath)
-	tail := string(log[max(0, len(log)-logTailBytes):])
-	if start := strings.LastIndex(string(log), "\npanic: "); start >= 0 {
-		tail = string(log[start+1 : min(len(log), start+logTailBytes)])
+	return errors.Join(fmt.Errorf("%s exited: %w; from %s:\n%s", n.Name, exitError, n.LogPath, extractExitCause(log)), readError)
+}
+
+// crashPattern matches the line with which the Go runtime starts a dump of goroutines.
+var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error|SIG[A-Z]+): `)
+
+// extractExitCause returns the start of the last crash in log, or else the end of log.
+func extractExitCause(log []byte) string {
+	start := max(0, len(log)-logTailBytes)
+	if crashes := crashPattern.FindAllIndex(log, -1); crashes != nil {
+		start = crashes[len(crashes)-1][0]
 	}
-	return errors.Join(fmt.Errorf("%s exited: %w; from %s:\n%s", n.Name, exitError, n.LogPath, strings.TrimSpace(tail)), readError)
+	return strings.TrimSpace(string(log[start:min(len(log), start+logTailBytes)]))
 }

@@ -30,9 +30,11 @@ const (
 func (f *agedFixture) ageHistory(b *testing.B, actionCount int) {
 	for ; actionCount > 0; actionCount -= agingRoundLength {
 		for f.measureHistoryFiles().sizeBytes > maxBacklogBytes && b.Context().Err() == nil {
+			requireNoError(b, f.cluster.CheckProcesses())
 			time.Sleep(time.Second)
 		}
 		f.commitMints(b, min(actionCount, agingRoundLength))
+		requireNoError(b, f.cluster.CheckProcesses())
 	}
 }
 
