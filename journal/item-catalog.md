@@ -37,12 +37,14 @@ The first version let a book deliver any stack, and told games to split it. That
 |---|---|---|---|
 | Binary search of the ranges | 1.74% | 1.30% | 62 ns, 141 ns |
 | **A byte for each type below 131,072**, and the search for the rest | 0.88% | 0.44% | 17 ns, 18 ns |
+| The same, with one copy for all replicas of a process | 0.79% | 0.42% | |
 
-The search was expected to be negligible. It is not, probably because each of a node's replicas has its own table, which is rarely in the CPU cache. What remains is a second pass over a plan's steps, and the table's loads.
+The search was expected to be negligible. The guess that the replicas' separate tables missed the CPU cache explains little: sharing one gains no more than the profile's noise, and stays for its memory. What remains is a second pass over a plan's steps, and the table's loads.
 Without a catalog the cost is a comparison with nil for each command, merge and settled payable.
 
 Alternating runs of 15 s gave 75.4 and 74.9 µs an action without the catalog, and 77.6 and 81.1 with it. The profile explains under 1 µs of that, and the machine was noisy: the bots, whose work is the same, took 18.5, 20.0, 19.2 and 21.1 µs, and p99
-ranged from 114 to 782 ms. It has not been repeated on a quiet machine.
+ranged from 114 to 782 ms. A second series, at a load average of 88 to 130, gave 85.4 and 83.1 without it and one run with no result, and 85.3, 88.9 and 93.5 with it, the last two overloaded.
+It has not been repeated on a quiet machine.
 
 ## Failures
 
