@@ -35,3 +35,13 @@ Twelve ledger machines are the target's own size. Six load machines are the fewe
 - **Verdicts came without an injected fault**, on one to four machines of a cluster. One machine was named in each of the three clusters, for pauses of up to 414 ms and syncs of 23 to 29 ms, so those look right. The others were not examined.
 - **The slow machine was not really tested.** The one that was to be stopped was that same machine, and it had been evacuated just before the run. The last row shows only that a stopping follower delays little.
 - The breakdown by stages was missing from all these reports, so the waits between rounds are still not measured on separate machines.
+
+## The second visit
+
+**The questions.** The first runs had no breakdown by stages, did not really test a slow machine, and had a planner that has since changed. One machine cannot answer these:
+
+1. At which stages does a call wait on separate machines, and how much of the p99 is the network's own?
+2. Is a machine that stops for 80 of each 114 ms left within 2 s, when others have steal?
+3. Does the planner now leave a steadily loaded cluster alone, and what is the highest rate within 50 ms?
+
+The cluster is the same as before: 12 ledger machines and 6 load machines.
