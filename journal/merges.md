@@ -58,6 +58,11 @@ Each section of a shard's state must name a function that inherits it, and a tes
 An idle cluster has only cold shards, and an operator may have made them for a launch. A minimum count would be one more setting. Instead a split by the planner marks its boundary, and only such a boundary is merged away.
 A cold shard has a sixth of the load that splits one. The delay is 25 hours, because a shorter one would split and merge with each day's peak, and every merge adds two logs to the history for good.
 
+## Checks
+
+Of 3,000 seeds none failed, half of them with merges in every seed. Seeds catch seven of the eleven planted bugs. They did not reach the other four in 700 seeds: a lost last packet, two races with a revocation,
+and the inherited notifications. Unit tests catch those. On real processes, the checker's test with faults and a running backup passed ten times in a row.
+
 ## What went wrong
 
 - **A frozen shard ignored the restart of its digest.** A replica without a digest then never matched, and each snapshot waited its full 3 s. By then the damaged replicas had released the snapshot's entry, and refused it, again and again. One of 660 seeds found that.

@@ -82,11 +82,20 @@ func mergeToCount(command *cobra.Command, flags *connectionFlags, status *meridi
 		if upperIndex < 0 {
 			upperIndex = findNarrowestPair(status.Shards)
 		}
-		if err = mergeWithNextShard(command, flags, status, status.Shards[upperIndex-1].Id); err == nil {
-			status, err = fetchStatusWithRetries(command, flags)
+		lowerID, upperID := status.Shards[upperIndex-1].Id, status.Shards[upperIndex].Id
+		mergeError := mergeWithNextShard(command, flags, status, lowerID)
+		status, err = fetchStatusWithRetries(command, flags)
+		// A concurrent split may have put a shard between the two. The next iteration then chooses again.
+		if mergeError != nil && (err != nil || areNeighbours(status.Shards, lowerID, upperID)) {
+			return mergeError
 		}
 	}
 	return err
+}
+
+func areNeighbours(shards []*meridianv1.GroupStatus, lowerID, upperID uint32) bool {
+	upperIndex := slices.IndexFunc(shards, func(shard *meridianv1.GroupStatus) bool { return shard.Id == upperID })
+	return upperIndex > 0 && shards[upperIndex-1].Id == lowerID
 }
 
 // findNarrowestPair returns the index of the upper one of the two neighbours with the fewest slots.

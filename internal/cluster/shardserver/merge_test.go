@@ -61,9 +61,14 @@ func TestMergeLeavesNoGapAndOnePoller(t *testing.T) {
 	c := newSubscribedCluster(t)
 	lower, upper := c.checkOutAccount(c.slotMap.Ranges[0].Slots), c.checkOutAccount(c.slotMap.Ranges[1].Slots)
 	// Neither parent has delivered its last notification when it freezes.
+	c.delaysPolls = true
+	c.environment.RunFor(2 * time.Second)
 	c.deposit(lower)
 	c.deposit(upper)
 	c.freezeShards()()
+	c.stream.expectReceived(nil)
+	c.delaysPolls = false
+	c.Submit(c.delayedPolls)
 	c.stream.expectReceived([]uint64{lower, upper})
 	c.pollCount = 0
 	const idleSeconds = 10

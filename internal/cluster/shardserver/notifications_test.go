@@ -72,10 +72,17 @@ type subscribedCluster struct {
 	// maxPollBytes is the size of the largest poll since the test last reset it.
 	maxPollBytes int
 	pollCount    int
+	// While delaysPolls is set, Submit appends to delayedPolls.
+	delaysPolls  bool
+	delayedPolls []routing.Call
 }
 
 // Submit passes on the polls of the hub.
 func (c *subscribedCluster) Submit(calls []routing.Call) {
+	if c.delaysPolls {
+		c.delayedPolls = append(c.delayedPolls, calls...)
+		return
+	}
 	for _, call := range calls {
 		c.maxPollBytes, c.pollCount = max(c.maxPollBytes, len(call.Payload)), c.pollCount+1
 	}

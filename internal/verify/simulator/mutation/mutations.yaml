@@ -936,11 +936,10 @@
   original: "writer.Set(key, value)"
   mutated: "_ = value"
 - name: merge-loses-notifications
-  expected_violation: "neither its notification nor a gap"
-  target: ledger
-  file: internal/cluster/notification/merge.go
-  original: "slices.Concat(lower.notifications, upper.notifications)"
-  mutated: "slices.Clone(lower.notifications)"
+  test: TestMergeLeavesNoGapAndOnePoller
+  file: internal/cluster/shardserver/merge_freeze.go
+  original: "Inherit(backlogs[0], backlogs[1])"
+  mutated: "Inherit(backlogs[0], backlogs[0])"
 - name: correct-beyond-the-review
   test: TestCorrections
   file: internal/admin/correction/apply.go
