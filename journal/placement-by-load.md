@@ -94,6 +94,8 @@ because a node with slow processors is saturated too; that form was not measured
 **The target of 1.7 is missed**, although the placement ends even. The six nodes were still overloaded. Refusing the excess costs them CPU, and six shards have more transactions across shards than three; neither cost was measured.
 On a busy machine, with one core each and 90,000 actions/s offered, six nodes committed nearly all of it in two runs, against about 50,000 and 60,000 before.
 
+The replica count went from three to five in 10.0 s, and back in 0.4 s, on real processes at 30,000 actions/s. The rate held, and the checker found no violation. That was one run on a busy machine, with the data in memory.
+
 ## A light load kept the leaders uneven
 
 `TestRollingUpgradeKeepsEveryPromise` once waited in vain for every node to lead a shard. All four nodes used about 3% of their cores. Node 2 followed all four shards
