@@ -36,6 +36,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
 - [Aligned rounds](aligned-rounds.md)
+- [One frame of calls and of replies in a round](merged-frames.md)
 - [One log for each node, and other ways to share a round](shared-log.md)
 - [New log segments without zeros](log-segment-allocation.md)
 - [The published runs on separate machines](network-runs.md)

@@ -57,7 +57,7 @@ the bystanders' p99 was 10 to 25 ms without any large request, so only large dif
 
 ## On a quiet host
 
-[path-costs.md](../docs/path-costs.md#one-caller-beside-the-players) has the figures. Three cases miss the bystanders' p99 of 50 ms. Variants ran side by side.
+`docs/path-costs.md` at 8eb307d has the figures, under "One caller beside the players". Three cases miss the bystanders' p99 of 50 ms. Variants ran side by side.
 
 | Case | Attempt | Bystanders' p99 without it; with it, in ms |
 |---|---|---|
