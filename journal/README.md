@@ -36,6 +36,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
 - [Aligned rounds](aligned-rounds.md)
+- [Early writes by total wait, and the floor of twelve machines](early-writes.md)
 - [One frame of calls and of replies in a round](merged-frames.md)
 - [One log for each node, and other ways to share a round](shared-log.md)
 - [New log segments without zeros](log-segment-allocation.md)
@@ -65,6 +66,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [From 200,000 to 300,000 actions/s](tail-at-300000.md)
 - [Timing an action's stages](stages.md)
 - [The slow windows at 240,000 actions/s](slow-windows.md)
+- [Collections, and followers that yield to them](collections-and-followers.md)
 - [Decoding a request in one pass](request-decoder.md)
 - [Hints, and reads that go first](hints.md)
 - [Runs of the first release on one machine](first-release-runs.md)
