@@ -60,7 +60,7 @@ func (m *eventMeter) addStatus(status *meridianv1.ClusterStatus, elapsed time.Du
 
 func appendShardEvents(descriptions []string, previous, shard *meridianv1.GroupStatus) []string {
 	if previous == nil {
-		return append(descriptions, fmt.Sprintf("shard %d was created by a split", shard.Id))
+		return append(descriptions, fmt.Sprintf("shard %d was created by a split or a merge", shard.Id))
 	}
 	if shard.LastChange.GetTime() != previous.LastChange.GetTime() {
 		descriptions = append(descriptions, fmt.Sprintf("shard %d: %s", shard.Id, shard.LastChange.GetDescription()))

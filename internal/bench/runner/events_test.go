@@ -26,7 +26,7 @@ func TestSlowSecondsAreListedWithTheirEvents(t *testing.T) {
 	const expected = `Second 0 had a p99 of 60.0 ms; node 1 collected garbage
 Second 1 had a p99 of 70.0 ms
 Second 2 had a p99 of 80.0 ms; the leader of shard 1 changed from node 1 to node 2; node 1 is slow by its sync time
-Second 3 had a p99 of 90.0 ms; shard 2 was created by a split; node 1 is no longer slow
+Second 3 had a p99 of 90.0 ms; shard 2 was created by a split or a merge; node 1 is no longer slow
 `
 	if output.String() != expected {
 		t.Errorf("output:\n%s\nexpected:\n%s", output.String(), expected)

@@ -47,8 +47,11 @@ func TestCollectionOfTheRuntimeIsDetected(t *testing.T) {
 			t.Fatal("no collection was detected within a minute")
 		}
 		runtime.GC()
-		if detector.IsCollecting() || detector.IsCollecting() {
-			t.Fatal("a collection is detected after its end")
+		// The first reading after a collection takes another path than the later ones.
+		for range 2 {
+			if detector.IsCollecting() {
+				t.Fatal("a collection is detected after its end")
+			}
 		}
 		var hasEnded atomic.Bool
 		go func() { runtime.GC(); hasEnded.Store(true) }()
