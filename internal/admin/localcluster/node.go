@@ -58,8 +58,8 @@ type process struct {
 	exited chan struct{}
 	// exitError is valid once exited is closed.
 	exitError error
-	// signalled is set if Kill or Stop caused the exit. Node.mutex guards it.
-	signalled bool
+	// isExitExpected is set by Kill, Stop and AcknowledgeExit. Node.mutex guards it.
+	isExitExpected bool
 }
 
 func (p *process) isRunning() bool {
@@ -222,6 +222,13 @@ func (n *Node) Stop() error {
 	}
 }
 
+// AcknowledgeExit keeps Cluster.CheckProcesses from reporting the node's last process, which has exited by itself.
+func (n *Node) AcknowledgeExit() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.process.isExitExpected = true
+}
+
 // signalExit sends signals to the running process and returns it, or returns nil if there is none.
 func (n *Node) signalExit(signals ...syscall.Signal) *process {
 	n.mutex.Lock()
@@ -229,7 +236,7 @@ func (n *Node) signalExit(signals ...syscall.Signal) *process {
 	if !n.process.isRunning() {
 		return nil
 	}
-	n.process.signalled = true
+	n.process.isExitExpected = true
 	for _, signal := range signals {
 		// Signal fails only if the process has just exited.
 		_ = n.process.handle.Signal(signal)
@@ -335,7 +342,7 @@ func (n *Node) waitUntilJoined(ctx context.Context) error {
 func (n *Node) checkProcess() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.process == nil || n.process.isRunning() || n.process.signalled {
+	if n.process == nil || n.process.isRunning() || n.process.isExitExpected {
 		return nil
 	}
 	return n.describeExit(n.process.exitError)

@@ -20,6 +20,7 @@ import (
 
 const (
 	upgradeStepTimeout  = 2 * time.Minute
+	lateCommitTimeout   = 15 * time.Second
 	progressAnswerCount = 500
 )
 
@@ -58,6 +59,7 @@ func requireFailedStart(t *testing.T, cluster *localcluster.Cluster, node *local
 	if err := node.WaitUntilReady(ctx); err == nil || !strings.Contains(err.Error(), expectedError) {
 		t.Fatalf("the start of %s ended with %v, expected an exit with %q", node.Name, err, expectedError)
 	}
+	node.AcknowledgeExit()
 }
 
 // restartNodes restarts one node after another with binary, as an orchestrator would.
@@ -174,9 +176,31 @@ func (r *upgradeRun) requireRefusal(expectedError, binary string, arguments ...s
 	}
 }
 
-func (r *upgradeRun) requireStatus(pattern string) {
+// waitForFinalizeRefusal fails at once if finalize-upgrade succeeds.
+func (r *upgradeRun) waitForFinalizeRefusal(expectedError string) {
 	r.t.Helper()
-	if output := r.requireOutput(r.oldBinary, "status"); !regexp.MustCompile(pattern).MatchString(output) {
-		r.t.Fatalf("the status does not match %q:\n%s", pattern, output)
+	r.waitForOutput(regexp.QuoteMeta(expectedError), func() string {
+		output, err := r.runBinary(r.newBinary, []string{"finalize-upgrade"})
+		if err == nil {
+			r.t.Fatalf("finalize-upgrade succeeded and printed %q, expected an error with %q", output, expectedError)
+		}
+		return output
+	})
+}
+
+func (r *upgradeRun) waitForStatus(pattern string) {
+	r.t.Helper()
+	r.waitForOutput(pattern, func() string { return r.requireOutput(r.oldBinary, "status") })
+}
+
+// waitForOutput repeats a command whose output depends on which nodes count as down. A stall of half a second makes any node that.
+func (r *upgradeRun) waitForOutput(pattern string, runCommand func() string) {
+	r.t.Helper()
+	expression, deadline := regexp.MustCompile(pattern), time.Now().Add(upgradeStepTimeout)
+	for output := runCommand(); !expression.MatchString(output); output = runCommand() {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("the output does not match %q after %v:\n%s", pattern, upgradeStepTimeout, output)
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
