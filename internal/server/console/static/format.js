@@ -36,6 +36,7 @@ export function formatEnum(name = "", prefix) {
 export const ledgerKinds = [
   ".checkout", ".extend_lease", ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
   ".set_book_fees", ".settlement", ".expiry", ".freeze_cancellation", ".revocation", ".open_session", ".close_session",
+  ".publish_catalog", ".enforce_catalog",
 ];
 
 /** Reports whether text is kind, as stored or as shown. @param {string} kind @param {string} text */
