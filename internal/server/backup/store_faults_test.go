@@ -274,9 +274,11 @@ var faultSeedCount = flag.Uint64("fault-seeds", 40, "number of seeds of TestSucc
 
 // Whatever the store does, a command that succeeds leaves a location that restores all earlier entries.
 func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
-	for seed := range *faultSeedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for index := range 2 * *faultSeedCount {
+		seed, isRollbackPossible := index/2, index%2 == 1
+		t.Run(fmt.Sprintf("seed %d, isRollbackPossible %t", seed, isRollbackPossible), func(t *testing.T) {
 			runHistorySimulation(t, func(s *simulation) {
+				s.cluster.isRollbackPossible.Store(isRollbackPossible)
 				var mutex sync.Mutex
 				var isHealed atomic.Bool
 				source := rand.New(rand.NewPCG(seed, 0))

@@ -65,12 +65,14 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 					t.Fatal("the subscription was resumed on the first node")
 				}
 				c.commitOn(d, c.nodes[1])
+				connectionCount := c.nodes[0].connectionCount.Load()
 				if pending.sendSuccess(); call.expectCommit().attemptCount != 1 {
 					t.Error("the pending call was sent again")
 				}
-				waitUntil(t, "the end of each connection to the first node", func() bool {
-					return c.nodes[0].closedCount.Load() == c.nodes[0].connectionCount.Load()
-				})
+				waitUntil(t, "the end of each connection to the first node", func() bool { return c.nodes[0].closedCount.Load() >= connectionCount })
+				if laterCount := c.nodes[0].connectionCount.Load() - connectionCount; laterCount > 0 {
+					t.Errorf("%d connections to the first node after the move, expected none", laterCount)
+				}
 				if first, second := c.nodes[0].listFollowers()[0], c.nodes[1].listFollowers()[0]; !first.GetFollowCluster().EqualVT(second.GetFollowCluster()) {
 					t.Errorf("requests {%v} and {%v}, expected one client_key", first.Request, second.Request)
 				}
