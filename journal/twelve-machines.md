@@ -45,3 +45,24 @@ Twelve ledger machines are the target's own size. Six load machines are the fewe
 3. Does the planner now leave a steadily loaded cluster alone, and what is the highest rate within 50 ms?
 
 The cluster is the same as before: 12 ledger machines and 6 load machines.
+
+`peak --stored-scale 0` on cae18a98 with 24 shards and default settings, one run each, without the checker. The machines were the worst so far: in the third run, seven of the twelve lost 0.9 to 3.3 of their 8 cores to steal.
+
+| offered; committed, thousands/s | p50 | p99 | worst window | CPU, µs | packets an action | raw round trip: p50, p99 |
+|---|---|---|---|---|---|---|
+| 200; 200 | 40 | 424 | 696 | 131 | 1.15 | 5.8, 51 |
+| 400; 400 | 41 | 553 | 758 | 87 | 0.55 | 5.2, 34 |
+| 600; 422 | 2,212 | 262,211 calls unanswered | | 114 | 0.55 | 32, 385 |
+| 200; 200, for 40 s, one node stopped for 80 of each 114 ms from about 20 s | 36 | 238 | 311 | 120 | 0.95 | 6.1, 62 |
+
+**No rate met 50 ms**, and in three of the four runs one raw round trip alone had a p99 above it.
+
+1. **The median is the network's.** At 400,000/s, the mean of the calls around the median was 41 ms. Of that, 24.5 were stages that cross the network: request 4.3, forwarding 4.1, replication 4.9 and 1.7, channel 1.3, result 4.2 and
+   response 4.0. The reply's linger took 9.3, the waits for a round 2.1, execution with its queues 2.4, and syncs 1.6. So a p50 of 18 ms needs another network. The part that the ledger controls is the linger,
+   and the forwarding and result of a cluster that is too busy for routing: 17.6 ms together. The linger was expected to be 2 to 3 ms.
+2. **The stopped machine was named, and lost both leaders, within 1 s** of its first stop. The p99 of the next four seconds was 136 to 418 ms, while a second machine was also named. The eight after them had
+   46 to 75 ms, the best of any run, with the machine still stopping. Then that second machine got its leaders back, and was named again 4 s later.
+3. **No replica moved**, and one shard split, in the overloaded run. But there were 15 verdicts in four runs, and leaders moved in each. A slow node's leaders can go only to the two other nodes of their shards, and so one node led seven shards where two are its share.
+
+Offered more than it could commit, the cluster did not answer every call. The load machines' own round trips were then 32 ms at the median, so they were probably overloaded too. That was not examined.
+I had planned to compare 12 and 48 shards and other round lengths, and did not: the machines' noise was larger than any such difference.
