@@ -58,6 +58,21 @@ Each section of a shard's state must name a function that inherits it, and a tes
 An idle cluster has only cold shards, and an operator may have made them for a launch. A minimum count would be one more setting. Instead a split by the planner marks its boundary, and only such a boundary is merged away.
 A cold shard has a sixth of the load that splits one. The delay is 25 hours, because a shorter one would split and merge with each day's peak, and every merge adds two logs to the history for good.
 
+## The pause
+
+Three nodes and six shards ran `peak` at 60,000 actions/s on a quiet 32-core machine, with a temporary trace. The slowest calls of four merges took 505 to 639 ms, so **the target of 100 ms is missed**. The table has the
+leader's steps in the two merges that were traced.
+
+| Step | ms |
+|---|---|
+| The upper shard's drain and request, and both freezes | 16 to 18 |
+| Their last checkpoints and exports | 25 to 46 |
+| Combining the stores | 29 to 35 |
+| Opening the new shard, of which the market takes 41 to 45 | 56 to 57 |
+| Its election and first entry | 50 to 56 |
+
+That is about 200 ms. Where a call spends the rest was not traced. The candidates are the new slot map's way to the routers and the SDK's backoff.
+
 ## Checks
 
 Of 3,000 seeds none failed, half of them with merges in every seed. Seeds catch seven of the eleven planted bugs. They did not reach the other four in 700 seeds: a lost last packet, two races with a revocation,

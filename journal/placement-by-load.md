@@ -79,6 +79,8 @@ All are single runs on a quiet 32-core machine, without the checker.
 [in the split](split-pause.md), and 27 ms from 12 s after the books began. The move to the second pair of keys cost three seconds of 73 to 133 ms, and split nothing. So the load was back within 50 ms in 15 s, but
 this machine did not need the split: batches grow with the load, and 165,000 sells a second did not fill the shard's core.
 
+On six nodes of two cores each, `hot-spots --scale 0.4` committed 80,000 actions/s with under one busy core in each node. The planner changed nothing. A run in which a hot spot saturates a node is still missing.
+
 Growth from three nodes to six, each with two cores of its own, from three shards, under about twice the `peak` load that three could commit. The ratio is that of the last 10 s, 30 to 50 s after the join, to the 10 s before it.
 
 | | Ratio | Shards | Leaders of each node | Client connections of each |

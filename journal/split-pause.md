@@ -31,5 +31,7 @@ The preparation does not touch a join, so the 649 ms have another cause, which w
 ## What is left
 
 - The child's first campaign usually precedes its followers' replicas, and the second comes 25 to 50 ms later.
-- The child starts with nothing in memory. When a shard of three hot books was split, it stalled for 502 and 580 ms, with waits of 1.1 s. The likely cause is that the child loads whole books, but that was not
-  traced. The child could take the parent's resident accounts and books instead, or the hot side could stay in the parent.
+- The child starts with nothing in memory. When a shard of three hot books was split, it stalled for 502 and 580 ms, with waits of 1.1 s. A later trace showed that the child spends 240 to 270 ms of 470 in opening its market, which loads
+  whole books. The child could take the parent's resident accounts and books instead, or the hot side could stay in the parent.
+- With six shards on three nodes, at the same rate and on the same machine, the longest waits of four splits were 209, 260, 290 and 808 ms. In the last, both followers took 290 ms for their checkpoint, and the election waited for them.
+  Without hot books the market still takes 25 to 45 ms to open.
