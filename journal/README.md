@@ -36,6 +36,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
 - [Aligned rounds](aligned-rounds.md)
+- [One frame of calls and of replies in a round](merged-frames.md)
 - [Early writes by total wait, and the floor of twelve machines](early-writes.md)
 - [One frame of calls and of replies in a round](merged-frames.md)
 - [One log for each node, and other ways to share a round](shared-log.md)
@@ -74,6 +75,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Pacing entries, and the cost of each entry](batching.md)
 - [The apply path and memory](apply-path.md)
 - [What executing an action costs](execution-cost.md)
+- [Where the CPU of an action goes, and why it is not 45 µs](cpu-per-action.md)
 - [What can leave the apply goroutine](output-stage.md)
 - [The cost of a follower](follower-batches.md)
 - [Pauses of the apply goroutine](apply-pauses.md)

@@ -53,7 +53,7 @@ func buildOffsetClockBinary(t *testing.T) string {
 	}})
 	s.requireNoError(err)
 	binary := filepath.Join(directory, "meridian")
-	if output, err := exec.Command("go", "build", "-overlay", writeFile("overlay.json", string(overlay)), "-o", binary, "../../../cmd/meridian").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-pgo=off", "-overlay", writeFile("overlay.json", string(overlay)), "-o", binary, "../../../cmd/meridian").CombinedOutput(); err != nil {
 		t.Fatalf("build with the overlay: %v: %s", err, output)
 	}
 	return binary

@@ -57,7 +57,7 @@ func buildRelease(t *testing.T, commit string) (binary string, fields map[string
 	directory := t.TempDir()
 	runCommand(runCommand(".", "git", "rev-parse", "--show-toplevel"), "git", "archive", "--output", filepath.Join(directory, "source.tar"), commit)
 	runCommand(directory, "tar", "-xf", "source.tar")
-	runCommand(directory, "go", "build", "-buildvcs=false", "-o", "meridian", "./cmd/meridian")
+	runCommand(directory, "go", "build", "-pgo=off", "-buildvcs=false", "-o", "meridian", "./cmd/meridian")
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "list_fields.go"), []byte(listFieldsProgram), 0o600))
 	fields = map[string]bool{}
 	for name := range strings.FieldsSeq(runCommand(directory, "go", "run", "list_fields.go")) {

@@ -92,7 +92,8 @@ func buildBinary(name, tags string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(binaryDirectory, name)
-	output, err := exec.Command("go", "build", "-tags", tags, "-o", path, mainPackage).CombinedOutput()
+	// With its profile, the binary would share no compiled package with the tests.
+	output, err := exec.Command("go", "build", "-pgo=off", "-tags", tags, "-o", path, mainPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the meridian binary: %w: %s", err, output)
 	}
