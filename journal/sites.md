@@ -29,3 +29,7 @@ the hops within the first: about 66 ms.
 
 The election ignores the order of the sites: in another run, two of 12 shards elected the farthest, and were transferred 2.3 s after the loss, once the new controller had every report. When the first site was healthy
 again, the leaders were back within 0.7 s. The bots followed about 6 s later.
+
+That was 1,200 actions/s. With `--rate 20000 --scale 0.3 --duration 40s`, in one run on a machine with a load average near 80, the rate held and the checker passed. The p99 of a second was 106 to 186 ms with all sites up.
+The loss of the leaders' site left shards without a leader for at most 0.61 s, and the longest wait was 1.7 s. At 60,000 actions/s that machine committed only 27,000, and calls waited up to 51 s; the checker passed there too.
+Whether its load or the benchmark's delay proxy was the limit is not known.
