@@ -57,3 +57,6 @@ so small a file gains nothing. Without an archive a day adds 8,600 segments, so 
 - A replica first copied the placeholder's encoding, without the hole, and expanded it afterwards. The fetch could have taken that for a placeholder. That was found by reading, before it happened.
 - A node checks at its first start that it can read the location. It gave up after 1 s, so an outage of 2 s ended all three nodes. It now tries for 30 s.
 - The first test of `backup verify` joined shards of two clusters, and passed the audit: each shard had minted its own money. It needs a payment across them.
+- An independent tester found two faults. The tail of an index was copied into its placeholder unverified, so one flipped bit there damaged all replicas for good, even after the object was repaired. The restore now verifies
+  the parts that have the tail, at up to 32 MiB for each index, and takes an earlier base if one is damaged.
+- A segment that no index covered yet could be deferred. With the location unavailable, one repeat of its request then stopped the shard, and a restart did not open it. A base now marks those segments, and a restore always downloads them.

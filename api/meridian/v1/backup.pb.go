@@ -1266,8 +1266,10 @@ type BackupFile struct {
 	// only a placeholder, which size_bytes and sha256 describe.
 	DeferredLocation string `protobuf:"bytes,7,opt,name=deferred_location,json=deferredLocation,proto3" json:"deferred_location,omitempty"`
 	DeferredBytes    int64  `protobuf:"varint,8,opt,name=deferred_bytes,json=deferredBytes,proto3" json:"deferred_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a base, set for a segment with records that no index file covers. A replica needs it to open and to execute a repeat.
+	IsUnindexed   bool `protobuf:"varint,9,opt,name=is_unindexed,json=isUnindexed,proto3" json:"is_unindexed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupFile) Reset() {
@@ -1354,6 +1356,13 @@ func (x *BackupFile) GetDeferredBytes() int64 {
 		return x.DeferredBytes
 	}
 	return 0
+}
+
+func (x *BackupFile) GetIsUnindexed() bool {
+	if x != nil {
+		return x.IsUnindexed
+	}
+	return false
 }
 
 type BackupPart struct {
@@ -1514,7 +1523,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x0eparent_base_id\x18\v \x01(\tR\fparentBaseId\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
-	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xa3\x02\n" +
+	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"\xc6\x02\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
@@ -1525,7 +1534,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x03(\v2\x17.meridian.v1.BackupPartR\x05parts\x12%\n" +
 	"\x0earchive_object\x18\x06 \x01(\tR\rarchiveObject\x12+\n" +
 	"\x11deferred_location\x18\a \x01(\tR\x10deferredLocation\x12%\n" +
-	"\x0edeferred_bytes\x18\b \x01(\x03R\rdeferredBytes\"?\n" +
+	"\x0edeferred_bytes\x18\b \x01(\x03R\rdeferredBytes\x12!\n" +
+	"\fis_unindexed\x18\t \x01(\bR\visUnindexed\"?\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

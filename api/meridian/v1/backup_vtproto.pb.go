@@ -437,6 +437,7 @@ func (m *BackupFile) CloneVT() *BackupFile {
 	r.ArchiveObject = m.ArchiveObject
 	r.DeferredLocation = m.DeferredLocation
 	r.DeferredBytes = m.DeferredBytes
+	r.IsUnindexed = m.IsUnindexed
 	if rhs := m.Fingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1125,6 +1126,9 @@ func (this *BackupFile) EqualVT(that *BackupFile) bool {
 		return false
 	}
 	if this.DeferredBytes != that.DeferredBytes {
+		return false
+	}
+	if this.IsUnindexed != that.IsUnindexed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2249,6 +2253,16 @@ func (m *BackupFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnindexed {
+		i--
+		if m.IsUnindexed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DeferredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredBytes))
 		i--
@@ -2813,6 +2827,9 @@ func (m *BackupFile) SizeVT() (n int) {
 	}
 	if m.DeferredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredBytes))
+	}
+	if m.IsUnindexed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5786,6 +5803,26 @@ func (m *BackupFile) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnindexed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnindexed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -47,6 +49,8 @@ type baseDownload struct {
 	checks partChecks
 	// deferredSources has the files that get a placeholder.
 	deferredSources map[*meridianv1.BackupFile]*deferred.Source
+	// deferredCopies has all copies of each of their parts, by the name in the Source.
+	deferredCopies map[string][]archive.Object
 }
 
 // downloadBase fills directory with the shards of the point's base, or of an earlier one if that is damaged.
@@ -81,6 +85,7 @@ func (d *baseDownload) selectDeferredFiles() error {
 		return nil
 	}
 	sources := map[*meridianv1.BackupFile]*deferred.Source{}
+	d.deferredCopies = map[string][]archive.Object{}
 	var heldNames []string
 	for _, shard := range d.base.manifest.Shards {
 		for _, file := range selectOldHistory(shard.Files, d.HistoryBytes) {
@@ -92,6 +97,7 @@ func (d *baseDownload) selectDeferredFiles() error {
 				// A later copy exists because an earlier one was damaged. verifyBase has found one.
 				copies, _ := d.parts.findCopies(d.base, part)
 				name := copies[len(copies)-1].Name
+				d.deferredCopies[name] = copies
 				source.Parts, heldNames = append(source.Parts, deferred.Part{Name: name, SizeBytes: part.SizeBytes}), append(heldNames, name)
 			}
 		}
@@ -108,12 +114,12 @@ func (d *baseDownload) selectDeferredFiles() error {
 	return nil
 }
 
-// selectOldHistory returns the immutable history files among files, apart from about keptBytes of the newest.
+// selectOldHistory returns the immutable, indexed history files among files, apart from about keptBytes of the newest.
 func selectOldHistory(files []*meridianv1.BackupFile, keptBytes int64) (old []*meridianv1.BackupFile) {
 	// An index is about a fifth of its records, and its size grows with its age.
 	const runDivisor = 4
 	files = slices.DeleteFunc(slices.Clone(files), func(file *meridianv1.BackupFile) bool {
-		return len(file.Fingerprint) == 0 || !deferred.MayDefer(file.Path)
+		return len(file.Fingerprint) == 0 || file.IsUnindexed || !deferred.MayDefer(file.Path)
 	})
 	// The segments from before a merge have longer names.
 	slices.SortFunc(files, func(left, right *meridianv1.BackupFile) int {
@@ -200,11 +206,23 @@ func (d *baseDownload) deferFile(file *meridianv1.BackupFile, source *deferred.S
 			return fmt.Errorf("--archive: %w", err)
 		}
 	}
-	encoded, err := deferred.EncodePlaceholder(file.Path, source, d.repository.store)
+	encoded, err := deferred.EncodePlaceholder(file.Path, source, verifiedPartReader{d})
 	if err != nil {
 		return err
 	}
 	return writePlaceholder(directory, file.Path, encoded)
+}
+
+// verifiedPartReader reads a range of a part only after verifying all of it. A placeholder keeps its tail for good.
+type verifiedPartReader struct{ download *baseDownload }
+
+func (r verifiedPartReader) ReadObject(name string, offset, length int64, output io.Writer) error {
+	d := r.download
+	content, err := d.checks.readPart(d.repository, d.deferredCopies[name]...)
+	if err == nil {
+		_, err = io.Copy(output, io.NewSectionReader(bytes.NewReader(content), offset, length))
+	}
+	return err
 }
 
 // readShard passes each file of shard that is not deferred to consume, in one or more parts, and verifies it afterwards.

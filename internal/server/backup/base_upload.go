@@ -156,10 +156,10 @@ func (u *baseUpload) newTransfer() transfer {
 type partWriter struct {
 	*baseUpload
 	shard uint32
-	// fingerprints is by path.
-	fingerprints map[string][]byte
-	omitted      []*meridianv1.BackupFile
-	list         fileList
+	// listedFiles has the node's descriptions, by path.
+	listedFiles map[string]*meridianv1.BackupFile
+	omitted     []*meridianv1.BackupFile
+	list        fileList
 	// pending is the part of the last file of list from pendingOffset on, which is the start of a block.
 	pending       bytes.Buffer
 	pendingOffset int64
@@ -167,9 +167,9 @@ type partWriter struct {
 
 // omitStoredFiles returns the indexes of those of listed that the node need not send.
 func (w *partWriter) omitStoredFiles(listed []*meridianv1.BackupFile) (indexes []uint32) {
-	w.fingerprints = map[string][]byte{}
+	w.listedFiles = map[string]*meridianv1.BackupFile{}
 	for index, file := range listed {
-		w.fingerprints[file.Path] = file.Fingerprint
+		w.listedFiles[file.Path] = file
 		if stored := w.findStoredFile(file); stored != nil {
 			w.omitted, indexes = append(w.omitted, stored), append(indexes, uint32(index))
 		}
@@ -239,7 +239,8 @@ func (w *partWriter) finish() ([]*meridianv1.BackupFile, error) {
 	err := w.storeBlock()
 	files := w.list.getFiles()
 	for _, file := range files {
-		file.Fingerprint = w.fingerprints[file.Path]
+		listed := w.listedFiles[file.Path]
+		file.Fingerprint, file.IsUnindexed = listed.GetFingerprint(), listed.GetIsUnindexed()
 	}
 	files = append(files, w.omitted...)
 	slices.SortFunc(files, func(left, right *meridianv1.BackupFile) int { return strings.Compare(left.Path, right.Path) })

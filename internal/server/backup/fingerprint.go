@@ -20,7 +20,7 @@ const (
 // listFiles returns BackupReply.files for exported.
 func (s *Service) listFiles(exported shardserver.ExportedFiles) (files []*meridianv1.BackupFile, _ error) {
 	for _, file := range exported.Files {
-		listed := &meridianv1.BackupFile{Path: file.Name, SizeBytes: file.SizeBytes}
+		listed := &meridianv1.BackupFile{Path: file.Name, SizeBytes: file.SizeBytes, IsUnindexed: file.IsUnindexed}
 		if file.ArchiveObject != "" {
 			listed.ArchiveObject, listed.Sha256 = file.ArchiveObject, fmt.Sprintf("%x", file.Digest)
 		}

@@ -15,6 +15,8 @@ type ExportedFile struct {
 	IsImmutable bool
 	// IsReplicated is true for a file that is equal on the replicas with the same segment size: a sealed segment or a receipt.
 	IsReplicated bool
+	// IsUnindexed is true for a segment with records that no run covers, from which Open rebuilds the memtable.
+	IsUnindexed bool
 	// ArchiveObject, if it is not empty, names an equal object of a redundant archive, which this process has stored or found.
 	// Digest is the SHA-256 digest of both.
 	ArchiveObject string
@@ -22,16 +24,21 @@ type ExportedFile struct {
 }
 
 // DescribeExport returns the files that an export of this log has put in outputDirectory for encodedState. It reads only the
-// receipts. It runs on any goroutine and blocks.
+// receipts and the last runs' summaries. It runs on any goroutine and blocks.
 func (l *Log) DescribeExport(encodedState []byte, outputDirectory string) (files []ExportedFile, _ error) {
 	err := visitExportedLogs(l.directory.fs, encodedState, outputDirectory, func(exported exportedLog) error {
 		var presentCount uint64
 		if source := l.findLog(exported.id); source != nil && l.isArchiveRedundant() {
 			presentCount = min(exported.counts.archivedCount, source.archiveProgress.presentCount.Load())
 		}
+		indexedAddress, err := exported.readIndexedAddress(l.cache)
+		if err != nil {
+			return err
+		}
 		for _, file := range exported.listFiles(exported.counts) {
 			isOpenSegment := file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment
 			described := ExportedFile{Name: exported.directory.prefix + file.getName(), IsImmutable: !isOpenSegment, IsReplicated: !isOpenSegment && file.suffix != runSuffix}
+			described.IsUnindexed = file.suffix == segmentSuffix && file.number >= indexedAddress.getPageNumber()/exported.pagesPerSegment
 			if file.suffix == segmentSuffix && file.number < presentCount {
 				digest, err := exported.directory.readReceipt(file.number)
 				if err != nil {
@@ -55,6 +62,24 @@ type exportedLog struct {
 	id        logID
 	directory directory
 	counts    archiveCounts
+}
+
+// readIndexedAddress returns the end of the records that the runs cover.
+func (e *exportedLog) readIndexedAddress(cache *Cache) (recordAddress, error) {
+	if len(e.runNumbers) == 0 {
+		return 0, nil
+	}
+	number := e.runNumbers[len(e.runNumbers)-1]
+	file, err := e.directory.openFile(makeRunName(number))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	last := newRun(number, file, cache)
+	if err := last.readSummary(); err != nil {
+		return 0, fmt.Errorf("%s: %w", makeRunName(number), err)
+	}
+	return last.endAddress, nil
 }
 
 // visitExportedLogs calls visit for each log of encodedState, which may be nil, once it has checked that no segment is missing.

@@ -2,10 +2,13 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestDescribeExportListsEachFileAndItsObject(t *testing.T) {
@@ -52,4 +55,33 @@ func TestVerifyArchiveFindsDamageInEachNeededObject(t *testing.T) {
 		delete(s.store.objects, name)
 	}
 	s.assertShard(s.openShard(&testShard{Export: exported}))
+}
+
+func TestLogOpensWithoutReadingTheSegmentsThatAreDescribedAsIndexed(t *testing.T) {
+	s := newMergedShardSet(t, 600)
+	s.commitTransactions(100)
+	exported := s.exportShard(s.shards[0])
+	files, err := s.shards[0].log.DescribeExport(exported.State, exported.Directory)
+	requireNoError(t, err)
+	var indexedCount int
+	for _, file := range files {
+		if strings.HasSuffix(file.Name, segmentSuffix) && !file.IsUnindexed {
+			indexedCount++
+			path := s.options.FS.PathJoin(exported.Directory, file.Name)
+			info, err := s.options.FS.Stat(path)
+			requireNoError(t, errors.Join(err, s.options.FS.Remove(path)))
+			zeroed, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = zeroed.Write(make([]byte, info.Size()))
+			requireNoError(t, errors.Join(err, zeroed.Close()))
+		}
+	}
+	if indexedCount == 0 {
+		t.Fatal("no segment is described as indexed")
+	}
+	options := s.options
+	options.Directory, options.Archive = exported.Directory, nil
+	opened, err := openLog(options, exported.State)
+	requireNoError(t, err)
+	opened.Close(func() {})
 }
