@@ -29,6 +29,32 @@ ticket's may only grow, and another ticket's may not overlap it.
 
 A lease is taken only after a rejection. Holding it without items returns the stacks, and keeps the instance from taking them again before the burn.
 
+## Faults that a tester found
+
+The tester was a model.
+
+**Two tickets at once charged 256 of 300 accounts twice**, and then each refused the other for ever. The overlap was checked only against corrections in the feed, and a step with only wallets has no precondition.
+
+| Option | Result |
+|---|---|
+| A marker for each ticket, where the first in the feed wins | Not built. The loser's marker stays, and a trace that starts after the winner's marker takes it for a winner. |
+| A list of all tickets, read from the reserved account's history | Not built. A ticket without `--until` would own its item types for ever. |
+| **A registration that increments a counter, which was read before the trace** | Chosen. The loser commits nothing. It costs a read, a feed call and a transaction for each `apply`. |
+
+Each `apply` registers, and not only a ticket's first, because the other ticket's trace may start after that one.
+
+**A restoration was never taken back.** What is due becomes negative when wider flags find the restored inputs faulty, or when the output moves after the review and is then consumed. `buildStep` dropped it, so the units were duplicated.
+
+| Option | Result |
+|---|---|
+| Trace the restored stacks | Not built. One minted stack has the inputs of many crafts, and which of its units are in excess is known only at the end of the trace. |
+| Restore only after the outputs are burned | Not built. It does not help with wider flags. |
+| **Charge the units back, as money is** | Chosen. A trace counts the clean units that its ticket has burned as a negative restoration. What the crafter no longer has stays due. |
+
+**A vendor's sale had no refund**, because only burned items counted as the inputs of a craft. Burned money now does.
+
+**A lowered holding was ignored**, and everything was burned. The holdings now bound the burn and order its stacks. A number without quotes got the decoder's error, which has no offset, so `ReadPlan` searches for the line.
+
 ## Figures
 
 On a guest that other jobs kept at a load average of 60 to 110.

@@ -204,6 +204,9 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 	for _, kind := range slices.Sorted(maps.Keys(plan.ConsumingKinds)) {
 		fmt.Fprintf(table, "Transactions of kind %q have consumed %s faulty units. If they make something from them, give --craft-kind.\n", kind, plan.ConsumingKinds[kind])
 	}
+	if steps := slices.DeleteFunc(slices.Clone(plan.Steps), func(step correction.Step) bool { return len(step.ItemChargebacks) == 0 }); len(steps) > 0 {
+		fmt.Fprintf(table, "%d accounts owe inputs that an earlier plan has restored: see item_chargebacks in a plan's file.\n", len(steps))
+	}
 	fmt.Fprintf(table, "Changes are due to %d accounts.\n", len(plan.Steps))
 	return table.Flush()
 }

@@ -34,10 +34,13 @@ func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
 		t.Fatal(err)
 	}
 	for original, replacement := range map[string][2]string{
-		`"cluster_id": "`:  {`"cluster_id": "0`, "is a plan of cluster"},
-		`"selection"`:      {`,`, "line 4: invalid character"},
-		`"burns"`:          {`"burn"`, `unknown field "burn"`},
-		`"quantity": "90"`: {`"quantity": "-90"`, `"-90" is not a decimal number`},
+		`"cluster_id": "`:   {`"cluster_id": "0`, "is a plan of cluster"},
+		`"selection"`:       {`,`, "line 4: invalid character"},
+		`"burns"`:           {`"burn"`, `unknown field "burn"`},
+		`"quantity": "90"`:  {`"quantity": "-90"`, `"-90" is not a decimal number`},
+		`"amount": "-500"`:  {`"amount": -4`, `line \d+: amount is -4, expected an integer in quotes`},
+		`"quantity": "90",`: {`"quantity": 4,`, `line \d+: quantity is 4, expected an integer in quotes`},
+		`"item_type": 34`:   {`"item_type": "34"`, `line \d+: item_types.item_type cannot be the JSON string`},
 	} {
 		r.expectOutput("error: .*"+replacement[1], "correction apply "+writeTemporaryFile(t, strings.Replace(string(content), original, replacement[0], 1)))
 	}

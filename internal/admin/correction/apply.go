@@ -45,6 +45,8 @@ type Result struct {
 type task struct {
 	account uint64
 	planned changes
+	// listedQuantities has the quantity that the step lists for each stack.
+	listedQuantities map[ID]int64
 	// After a rejection, the account's lease is taken and its containers are read.
 	failureCount int
 	lastFailure  error
@@ -62,6 +64,7 @@ type applier struct {
 }
 
 // Apply executes plan with an operator's credential. It may be interrupted and repeated, and may run beside another call for the same ticket.
+// Of two tickets whose selections overlap, the one that registers second fails before it changes anything.
 //
 // A step is one transaction unless it is very large. That requires the versions of its stacks, so it commits only in the state
 // that the trace has seen. Its request ID follows from the number of the ticket's earlier corrections of the account, so of
@@ -85,7 +88,12 @@ func Apply(ctx context.Context, ledger *client.Client, plan *Plan, reportProgres
 		if a.isCompleted(uint64(step.Account)) {
 			a.result.AppliedEarlierCount++
 		} else {
-			tasks = append(tasks, &task{account: uint64(step.Account), planned: step.listChanges()})
+			tasks = append(tasks, &task{account: uint64(step.Account), planned: step.listChanges(), listedQuantities: step.listStackQuantities()})
+		}
+	}
+	if len(tasks) > 0 {
+		if err := a.registerSelection(ctx); err != nil {
+			return nil, err
 		}
 	}
 	// The orders go first, because they spread faulty units without any action of their owners.

@@ -3,7 +3,6 @@ package correction
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -36,7 +35,7 @@ func (a *applier) sendCorrection(ctx context.Context, pending *task, step Step) 
 		return errNewOrder
 	}
 	b := &transactionBuilder{Transaction: client.NewTransaction(client.Party{Account: pending.account}, kindCorrection), account: pending.account}
-	if err := a.addBurns(ctx, b, step.Burns, pending.failureCount > 0); err != nil {
+	if err := a.addBurns(ctx, b, pending, step); err != nil {
 		return err
 	}
 	a.addMints(b, step)
@@ -70,68 +69,8 @@ func (a *applier) sendCorrection(ctx context.Context, pending *task, step Step) 
 
 // checkConcurrentCorrection fails unless the next round will find record, which has used the request ID, as a correction in the feed.
 func (a *applier) checkConcurrentCorrection(pending *task, record *meridianv1.TransactionRecord) error {
-	if _, isCorrection := parseCorrection(record); !isCorrection || record.Timestamp < a.selection.StartTimestamp {
+	if _, isCorrection := parseMetadata(record, kindCorrection); !isCorrection || record.Timestamp < a.selection.StartTimestamp {
 		return fmt.Errorf("transaction %d has used ticket %q for account %d, and is no correction of this selection: use a new ticket", record.TransactionId, a.ticket, pending.account)
-	}
-	return nil
-}
-
-// addBurns burns units from the stacks among the holdings. With emptiesContainers, it first moves the contents of each stack that
-// it may delete to the top level.
-func (a *applier) addBurns(ctx context.Context, b *transactionBuilder, burns []Burn, emptiesContainers bool) error {
-	var parts []Holding
-	for _, burn := range burns {
-		remaining := new(big.Int).Set(burn.Quantity.getInt())
-		for _, held := range burn.Holdings {
-			if remaining.IsInt64() {
-				held.Quantity = min(held.Quantity, remaining.Int64())
-			}
-			if held.ItemID != 0 && held.Quantity > 0 {
-				parts = append(parts, held)
-				addInt64(remaining, -held.Quantity)
-			}
-		}
-	}
-	if len(parts) > maxOperationCount {
-		parts = parts[:maxOperationCount]
-		defer func() { b.isTruncated = true }()
-	}
-	if emptiesContainers {
-		if err := a.addContentMoves(ctx, b, parts); err != nil {
-			return err
-		}
-	}
-	for _, part := range parts {
-		if itemID := uint64(part.ItemID); b.hasRoom() {
-			b.RequireItem(b.account, &meridianv1.Item{Id: itemID, Version: a.stacks[itemID].version}).BurnItem(b.account, itemID, part.Quantity)
-		}
-	}
-	return nil
-}
-
-func (a *applier) addContentMoves(ctx context.Context, b *transactionBuilder, parts []Holding) error {
-	burnedQuantities, isDeleted := map[uint64]int64{}, map[uint64]bool{}
-	for _, part := range parts {
-		burnedQuantities[uint64(part.ItemID)] = part.Quantity
-	}
-	var contents []*meridianv1.Item
-	for page, err := range a.ledger.ListInventory(ctx, b.account) {
-		if err != nil {
-			return fmt.Errorf("read the items of account %d: %w", b.account, err)
-		}
-		for _, item := range page.Items {
-			if burnedQuantities[item.Id] == item.Quantity {
-				isDeleted[item.Id] = true
-			}
-			if burnedQuantities[item.ContainerId] != 0 {
-				contents = append(contents, item)
-			}
-		}
-	}
-	for _, item := range contents {
-		if isDeleted[item.ContainerId] && b.hasRoom() {
-			b.MoveItem(b.account, item.Id, client.Destination{Account: b.account})
-		}
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package correction
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -28,9 +27,9 @@ func (t *trace) encodeMetadata(planTimestamp int64, isLast bool) []byte {
 	return encoded
 }
 
-// parseCorrection tells a correction from a game's transaction of the same kind.
-func parseCorrection(record *meridianv1.TransactionRecord) (parsed metadata, isCorrection bool) {
-	if record.Kind != kindCorrection || record.Operator == "" || record.Session != nil {
+// parseMetadata tells a correction or a registration, as kind says, from a game's transaction of the same kind.
+func parseMetadata(record *meridianv1.TransactionRecord, kind string) (parsed metadata, isValid bool) {
+	if record.Kind != kind || record.Operator == "" || record.Session != nil {
 		return metadata{}, false
 	}
 	stored := new(metadata)
@@ -53,7 +52,7 @@ type changeKey struct {
 	attributes string
 }
 
-// changes holds the units to burn and to restore, and the signed changes of the wallets, of one account.
+// changes holds the faulty units to burn, and the signed changes of the clean units and of the wallets, of one account.
 type changes map[changeKey]*big.Int
 
 func (c changes) addAmount(key changeKey, amount *big.Int) {
@@ -82,15 +81,17 @@ type accountCorrections struct {
 	completedPlans map[int64]bool
 }
 
-// applyCorrection applies a correction of any ticket. One ticket owns each faulty mint, and its selection only grows. Otherwise what
-// is due, the whole correction minus the ticket's earlier ones, would take something twice or give it back.
+// plannedStack is a stack in the plan with planTimestamp.
+type plannedStack struct {
+	planTimestamp int64
+	itemID        uint64
+}
+
+// applyCorrection applies a correction of any ticket.
 func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
 	edit.isOwnCorrection = stored.Ticket == t.ticket
-	selection, _ := json.Marshal(stored.Selection) // It was decoded from JSON.
-	if edit.isOwnCorrection && !t.selection.includes(&stored.Selection) {
-		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones", t.ticket, selection)
-	} else if !edit.isOwnCorrection && t.selection.mayOverlap(&stored.Selection) {
-		return fmt.Errorf("ticket %q has corrected the selection %s, which may have the same mints: use that ticket, or flags that exclude them", stored.Ticket, selection)
+	if err := t.checkSelection(stored); err != nil {
+		return err
 	}
 	if err := edit.applyEffects(ctx); err != nil {
 		return err
@@ -106,35 +107,52 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 		}
 	}
 	if edit.isOwnCorrection {
-		t.recordCorrection(edit.record, stored)
+		return t.recordCorrection(ctx, edit, stored)
 	}
 	return nil
 }
 
-func (t *trace) recordCorrection(record *meridianv1.TransactionRecord, stored metadata) {
-	applied := getOrCreate(t.corrections, record.Actor)
+func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
+	applied := getOrCreate(t.corrections, edit.record.Actor)
 	if applied.transactionCount++; applied.total == nil {
 		applied.total, applied.byPlan, applied.completedPlans = changes{}, map[int64]changes{}, map[int64]bool{}
 	}
 	if applied.completedPlans[stored.PlanTimestamp] = stored.IsLast; applied.byPlan[stored.PlanTimestamp] == nil {
 		applied.byPlan[stored.PlanTimestamp] = changes{}
 	}
-	for _, effect := range record.Effects {
-		key, amount := changeKey{changeType: changeWallet, asset: effect.Currency}, effect.Amount
-		switch effect.Type {
-		case moneyMinted:
-		case moneyBurned:
-			amount = -amount
-		case itemBurned:
-			key, amount = changeKey{changeType: changeBurn, asset: effect.ItemType}, effect.Quantity
-		case itemMinted:
-			key, amount = changeKey{changeRestoration, effect.ItemType, string(effect.Attributes)}, effect.Quantity
-		default:
-			continue
-		}
+	addChange := func(key changeKey, amount int64) {
 		applied.total.addAmount(key, big.NewInt(amount))
 		applied.byPlan[stored.PlanTimestamp].addAmount(key, big.NewInt(amount))
 	}
+	for _, effect := range edit.record.Effects {
+		switch effect.Type {
+		case moneyMinted:
+			addChange(changeKey{changeType: changeWallet, asset: effect.Currency}, effect.Amount)
+		case moneyBurned:
+			addChange(changeKey{changeType: changeWallet, asset: effect.Currency}, -effect.Amount)
+		case itemMinted:
+			addChange(changeKey{changeRestoration, effect.ItemType, string(effect.Attributes)}, effect.Quantity)
+		default:
+		}
+	}
+	for _, burned := range edit.inputs {
+		faultyQuantity := burned.getFaultyQuantity()
+		addChange(changeKey{changeType: changeBurn, asset: burned.itemType}, faultyQuantity)
+		t.burnedQuantities[plannedStack{stored.PlanTimestamp, burned.itemID}] += faultyQuantity
+		if faultyQuantity == burned.quantity {
+			continue
+		}
+		// The clean units are an item chargeback, which is a negative restoration.
+		if err := t.loadAttributes(ctx, []uint64{burned.itemID}); err != nil {
+			return err
+		}
+		attributes, err := t.findAttributes(burned.itemID, getPosition(edit.record))
+		if err != nil {
+			return err
+		}
+		addChange(changeKey{changeRestoration, burned.itemType, attributes}, faultyQuantity-burned.quantity)
+	}
+	return nil
 }
 
 // reversal computes what is due to each account, from the units that are burned or will be, back to their mints.

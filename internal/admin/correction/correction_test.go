@@ -32,6 +32,11 @@ func TestCorrections(t *testing.T) {
 		"two incidents share a stack, and one of them grows":  checkIncidentsShareAStack,
 		"a delivery that the catalog splits is traced":        checkSplitDeliveryIsTraced,
 		"a large step takes several transactions":             checkLargeStep,
+		"of two concurrent tickets, one applies":              checkConcurrentTickets,
+		"wider flags charge restored inputs back":             checkWiderFlagsChargeInputsBack,
+		"a consumed output charges restored inputs back":      checkConsumedOutputChargesInputsBack,
+		"a purchase from a vendor is refunded":                checkVendorPurchaseIsRefunded,
+		"a lowered holding spares its stack":                  checkLoweredHoldingIsSpared,
 	} {
 		index += 10
 		t.Run(name, func(t *testing.T) {

@@ -52,13 +52,16 @@ type Step struct {
 	Wallets []WalletChange `json:"wallets,omitempty"`
 	// Restorations return the clean inputs of crafts whose outputs are burned.
 	Restorations []Restoration `json:"restorations,omitempty"`
+	// ItemChargebacks burn what earlier plans have restored beyond what is due now: inputs that a wider selection finds faulty, or
+	// whose outputs were consumed before they were burned.
+	ItemChargebacks []Restoration `json:"item_chargebacks,omitempty"`
 }
 
 // Burn is the faulty units of one item type in an account.
 type Burn struct {
 	ItemType uint32 `json:"item_type"`
 	Quantity *Total `json:"quantity"`
-	// Holdings says where they were. Apply finds them wherever they are in the account by then.
+	// Holdings says where they were, and its sum is a limit too. Apply finds them wherever they are in the account by then.
 	Holdings []Holding `json:"holdings,omitempty"`
 }
 
@@ -91,7 +94,7 @@ type WalletChange struct {
 	Amount   int64  `json:"amount,string"`
 }
 
-// Restoration is units to mint.
+// Restoration is clean units to mint, or to charge back.
 type Restoration struct {
 	ItemType   uint32 `json:"item_type"`
 	Quantity   int64  `json:"quantity,string"`
@@ -158,7 +161,7 @@ func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
 	}
 	holdings := t.listHoldings()
 	for _, account := range slices.Sorted(maps.Keys(due)) {
-		if step := buildStep(account, due[account], holdings); len(step.Burns)+len(step.Wallets)+len(step.Restorations) > 0 {
+		if step := buildStep(account, due[account], holdings); len(step.Burns)+len(step.Wallets)+len(step.Restorations)+len(step.ItemChargebacks) > 0 {
 			plan.Steps = append(plan.Steps, step)
 		}
 	}
@@ -190,6 +193,8 @@ func buildStep(account uint64, due changes, holdings map[holderKey][]Holding) St
 			step.Burns = append(step.Burns, Burn{key.asset, (*Total)(due[key]), holdings[holderKey{account, key.asset}]})
 		case key.changeType == changeRestoration && amount > 0:
 			step.Restorations = append(step.Restorations, Restoration{key.asset, amount, []byte(key.attributes)})
+		case key.changeType == changeRestoration && amount < 0:
+			step.ItemChargebacks = append(step.ItemChargebacks, Restoration{key.asset, -amount, []byte(key.attributes)})
 		}
 	}
 	return step
@@ -199,7 +204,7 @@ func buildStep(account uint64, due changes, holdings map[holderKey][]Holding) St
 func (s *Step) listChanges() changes {
 	listed := changes{}
 	for _, burn := range s.Burns {
-		listed.addAmount(changeKey{changeType: changeBurn, asset: burn.ItemType}, burn.Quantity.getInt())
+		listed.addAmount(changeKey{changeType: changeBurn, asset: burn.ItemType}, burn.computeLimit())
 	}
 	for _, wallet := range s.Wallets {
 		listed.addAmount(changeKey{changeType: changeWallet, asset: wallet.Currency}, big.NewInt(wallet.Amount))
@@ -207,7 +212,33 @@ func (s *Step) listChanges() changes {
 	for _, restoration := range s.Restorations {
 		listed.addAmount(changeKey{changeRestoration, restoration.ItemType, string(restoration.Attributes)}, big.NewInt(restoration.Quantity))
 	}
+	for _, chargeback := range s.ItemChargebacks {
+		listed.addAmount(changeKey{changeRestoration, chargeback.ItemType, string(chargeback.Attributes)}, big.NewInt(-chargeback.Quantity))
+	}
 	return listed
+}
+
+// computeLimit returns the lesser of Quantity and the sum of Holdings, if the plan has that list.
+func (b *Burn) computeLimit() *big.Int {
+	sum := new(big.Int)
+	for _, held := range b.Holdings {
+		addInt64(sum, held.Quantity)
+	}
+	if b.Holdings != nil && sum.Cmp(b.Quantity.getInt()) < 0 {
+		return sum
+	}
+	return b.Quantity.getInt()
+}
+
+// listStackQuantities returns the quantity that the burns list for each item ID.
+func (s *Step) listStackQuantities() map[ID]int64 {
+	quantities := map[ID]int64{}
+	for _, burn := range s.Burns {
+		for _, held := range burn.Holdings {
+			quantities[held.ItemID] = held.Quantity
+		}
+	}
+	return quantities
 }
 
 // computeBalances fails unless each faulty unit is in exactly one total.

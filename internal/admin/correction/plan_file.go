@@ -2,11 +2,13 @@ package correction
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 
 	"golang.org/x/text/encoding/unicode"
@@ -34,9 +36,9 @@ func ReadPlan(path string) (*Plan, error) {
 	if err = decoder.Decode(plan); err == nil && decoder.More() {
 		err = errors.New("more text follows its end")
 	}
-	if syntaxError, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
-		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(syntaxError.Offset-1, 0)], []byte("\n")), err)
-	} else if err == nil {
+	if err != nil {
+		err = addLineNumber(content, err)
+	} else {
 		err = plan.validate()
 	}
 	if err != nil {
@@ -45,14 +47,40 @@ func ReadPlan(path string) (*Plan, error) {
 	return plan, nil
 }
 
+var (
+	// numberFieldPattern matches the name and the value of each field of a step that has a number in a string.
+	numberFieldPattern  = regexp.MustCompile(`"(quantity|amount|account|item_id|order_id)"\s*:\s*("[^"]*"|[^\s,}]+)`)
+	quotedNumberPattern = regexp.MustCompile(`^"-?\d+"$`)
+)
+
+// addLineNumber adds the line to err, an error of decoding content, where that is known. The decoder gives no offset for a number in a string.
+func addLineNumber(content []byte, err error) error {
+	getLine := func(offset int64) int {
+		return 1 + bytes.Count(content[:min(max(offset-1, 0), int64(len(content)))], []byte("\n"))
+	}
+	if syntaxError, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax {
+		return fmt.Errorf("line %d: %w", getLine(syntaxError.Offset), err)
+	}
+	for _, match := range numberFieldPattern.FindAllSubmatchIndex(content, -1) {
+		if name, value := content[match[2]:match[3]], content[match[4]:match[5]]; !quotedNumberPattern.Match(value) {
+			return fmt.Errorf(`line %d: %s is %s, expected an integer in quotes, such as "4"`, getLine(int64(match[5])), name, value)
+		}
+	}
+	if typeError, isType := errors.AsType[*json.UnmarshalTypeError](err); isType {
+		return fmt.Errorf("line %d: %s cannot be the JSON %s", getLine(typeError.Offset), cmp.Or(typeError.Field, "a plan"), typeError.Value)
+	}
+	return err
+}
+
 func (p *Plan) validate() error {
 	if p.Timestamp <= 0 {
 		return fmt.Errorf("timestamp is %d, expected the value that the plan was written with", p.Timestamp)
 	}
 	isListed := map[ID]bool{}
 	for _, step := range p.Steps {
-		hasInvalidQuantity := slices.ContainsFunc(step.Burns, func(burn Burn) bool { return burn.Quantity == nil }) ||
-			slices.ContainsFunc(step.Restorations, func(restoration Restoration) bool { return restoration.Quantity < 0 })
+		hasInvalidQuantity := slices.ContainsFunc(step.Burns, func(burn Burn) bool {
+			return burn.Quantity == nil || slices.ContainsFunc(burn.Holdings, func(held Holding) bool { return held.Quantity < 0 })
+		}) || slices.ContainsFunc(slices.Concat(step.Restorations, step.ItemChargebacks), func(restoration Restoration) bool { return restoration.Quantity < 0 })
 		switch {
 		case step.Account == 0:
 			return errors.New("a step has no account")

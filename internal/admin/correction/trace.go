@@ -104,6 +104,8 @@ type trace struct {
 	consumingKinds map[string]*big.Int
 	// corrections has what the ticket's corrections have done to each account.
 	corrections map[uint64]*accountCorrections
+	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
+	burnedQuantities map[plannedStack]int64
 
 	// quantities and attributes are caches of lookups. The feed keeps them up to date.
 	quantities map[uint64]int64
@@ -120,7 +122,7 @@ func newTrace(ledger *client.Client, ticket string, selection Selection) (*trace
 		ledger: ledger, ticket: tickets.Fold(ticket), selection: selection, mintOrigin: &origin{},
 		stacks: map[uint64]*stack{}, orders: map[uint64]*order{}, payables: map[payableKey][]*payable{}, flows: map[uint32]*flow{},
 		mintedMoney: map[walletKey]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
-		quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
+		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
 	}
 	if length := len(t.encodeMetadata(math.MaxInt64, false)); length > command.MaxMetadataBytes {
 		return nil, fmt.Errorf("the ticket and the selection have %d bytes as JSON, and a transaction's metadata at most %d", length, command.MaxMetadataBytes)
@@ -149,8 +151,11 @@ func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionR
 	t.transactionCount++
 	t.updateCaches(record)
 	edit := stackEdit{trace: t, record: record}
-	if metadata, isCorrection := parseCorrection(record); isCorrection {
-		return t.applyCorrection(ctx, &edit, metadata)
+	if stored, isCorrection := parseMetadata(record, kindCorrection); isCorrection {
+		return t.applyCorrection(ctx, &edit, stored)
+	}
+	if stored, isRegistration := parseMetadata(record, kindRegistration); isRegistration {
+		return t.checkSelection(stored)
 	}
 	edit.isSelected = t.selection.hasTransaction(record) && slices.ContainsFunc(record.Effects, t.selection.hasMint)
 	switch {
@@ -211,7 +216,8 @@ func (t *trace) findCraft(ctx context.Context, edit *stackEdit) (*craft, error) 
 	hasFaultyOutput := edit.isSelected && slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool {
 		return effect.Type == itemMinted && t.selection.hasMint(effect)
 	})
-	if !edit.hasFaultyInput && (!hasFaultyOutput || len(preview.inputs) == 0) {
+	hasInput := len(preview.inputs) > 0 || slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool { return effect.Type == moneyBurned })
+	if !edit.hasFaultyInput && (!hasFaultyOutput || !hasInput) {
 		return nil, nil
 	}
 	edit.craftOrigin = &origin{craft: &craft{position: getPosition(edit.record)}}

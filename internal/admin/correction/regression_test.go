@@ -1,0 +1,103 @@
+package correction
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dovetailforge/meridian/client"
+)
+
+// applyCompletely applies a new plan, and requires that nothing is due afterwards.
+func (c *testCase) applyCompletely() {
+	c.Helper()
+	if result := c.applyPlan(c.createOwnPlan()); len(result.Failures) > 0 || len(result.Remainder.Steps) > 0 {
+		c.Fatalf("the failures are %v and the steps %+v are due, expected none", result.Failures, result.Remainder.Steps)
+	}
+}
+
+func checkConcurrentTickets(c *testCase) {
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 30).MintMoney(c.second, 1, 30).Request())
+	plans := []*Plan{c.createPlan("concurrent-0", c.selection), c.createPlan("concurrent-1", c.selection)}
+	errs := make([]error, len(plans))
+	var traces, runs sync.WaitGroup
+	traces.Add(len(plans))
+	for index, plan := range plans {
+		// Neither run continues until both have traced the feed.
+		waitForTraces := sync.OnceFunc(func() { traces.Done(); traces.Wait() })
+		runs.Go(func() { _, errs[index] = Apply(c.Context(), c.operator, plan, func(int64) { waitForTraces() }) })
+	}
+	runs.Wait()
+	c.expectState("0/10000 0/10000 0/10000")
+	winner := slices.Index(errs, nil)
+	if winner < 0 || !strings.Contains(fmt.Sprint(errs[1-winner]), "may have the same mints") {
+		c.Fatalf("errors %v, expected one success and one refusal", errs)
+	}
+	if steps := c.createPlan(plans[winner].Ticket, c.selection).Steps; len(steps) != 0 {
+		c.Fatalf("the steps %+v are due, expected none", steps)
+	}
+}
+
+// craftShip burns the stacks inputs of the first account, and returns the ID of the ship.
+func (c *testCase) craftShip(inputs ...uint64) uint64 {
+	craft := newTransaction(c.first, "craft")
+	for _, itemID := range inputs {
+		craft.BurnStack(c.first, itemID)
+	}
+	return c.call(craft.MintItem(client.Stack{Type: c.ship, Quantity: 1}, client.Destination{Account: c.first}).Request()).Action.CreatedItemIds[0]
+}
+
+func checkWiderFlagsChargeInputsBack(c *testCase) {
+	ore := c.mintFaultyOre(c.second, 10)
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, ore, client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 1000).Request())
+	c.craftShip(ore, c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	c.selection.ItemTypes = []uint32{c.blueprint}
+	c.applyCompletely()
+	c.expectState("10/9000 0/11000 0/10000")
+	// The restored stack gets 5 faulty and 3 clean units.
+	restored := c.listItems(c.first)[0].Id
+	c.call(newTransaction(c.first, "stack").MergeItems(c.first, restored, c.mintFaultyOre(c.first, 5)).MergeItems(c.first, restored, c.mintStack(c.first, c.ore, 3, 0)).Request())
+	c.selection.ItemTypes = []uint32{c.blueprint, c.ore}
+	c.applyCompletely()
+	c.expectState("3/10000 0/10000 0/10000")
+}
+
+func checkConsumedOutputChargesInputsBack(c *testCase) {
+	ore := client.Stack{Type: c.ore, Quantity: 10, Attributes: []byte("grade=2")}
+	ship := c.craftShip(c.call(client.NewLoot(client.Party{Account: c.first}, ore).Request()).Action.CreatedItemIds[0], c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	plan := c.createOwnPlan()
+	c.call(newTransaction(c.first, "gift").MoveItem(c.first, ship, client.Destination{Account: c.second}).Request())
+	c.applyPlan(plan)
+	c.call(newTransaction(c.second, "consume").BurnStack(c.second, ship).Request())
+	gift := c.call(newTransaction(c.first, "gift").SplitItem(c.first, c.listItems(c.first)[0].Id, 4, client.Destination{Account: c.third}).Request()).Action.CreatedItemIds[0]
+	// Ore with other attributes is not charged back.
+	c.mintStack(c.first, c.ore, 100, 0)
+	if steps := c.applyPlan(c.createOwnPlan()).Remainder.Steps; len(steps) != 1 || len(steps[0].ItemChargebacks) != 1 || steps[0].ItemChargebacks[0].Quantity != 4 {
+		c.Fatalf("the steps %+v are due, expected the 4 units that account %d lacked", steps, c.first)
+	}
+	c.expectState("100/10000 0/10000 4/10000")
+	c.call(newTransaction(c.third, "gift").MoveItem(c.third, gift, client.Destination{Account: c.first}).Request())
+	c.applyCompletely()
+	c.expectState("100/10000 0/10000 0/10000")
+}
+
+func checkVendorPurchaseIsRefunded(c *testCase) {
+	purchase := newTransaction(c.first, "vendor").SetReason(c.selection.Reasons[0]).BurnMoney(c.first, 1, 500)
+	bought := c.call(purchase.MintItem(client.Stack{Type: c.ore, Quantity: 10}, client.Destination{Account: c.first}).Request()).Action.CreatedItemIds[0]
+	c.call(newTransaction(c.first, "consume").BurnItem(c.first, bought, 2).Request())
+	c.applyCompletely()
+	c.expectState("0/9900 0/10000 0/10000")
+}
+
+func checkLoweredHoldingIsSpared(c *testCase) {
+	c.mintFaultyOre(c.first, 10)
+	c.mintFaultyOre(c.first, 10)
+	plan := c.createOwnPlan()
+	spared := &plan.Steps[0].Burns[0].Holdings[0]
+	spared.Quantity = 4
+	c.applyPlan(plan)
+	if items := c.listItems(c.first); len(items) != 1 || items[0].Id != uint64(spared.ItemID) || items[0].Quantity != 6 {
+		c.Fatalf("the account has %v, expected 6 units in item %d", items, spared.ItemID)
+	}
+}
