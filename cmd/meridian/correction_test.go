@@ -38,6 +38,7 @@ func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
 		`"selection"`:       {`,`, "line 4: invalid character"},
 		`"burns"`:           {`"burn"`, `unknown field "burn"`},
 		`"quantity": "90"`:  {`"quantity": "-90"`, `"-90" is not a decimal number`},
+		"\n}":               {"\n}}", "more text follows its end"},
 		`"amount": "-500"`:  {`"amount": -4`, `line \d+: amount is -4, expected an integer in quotes`},
 		`"quantity": "90",`: {`"quantity": 4,`, `line \d+: quantity is 4, expected an integer in quotes`},
 		`"item_type": 34`:   {`"item_type": "34"`, `line \d+: item_types.item_type cannot be the JSON string`},

@@ -33,7 +33,7 @@ func ReadPlan(path string) (*Plan, error) {
 	}
 	decoder, plan := json.NewDecoder(bytes.NewReader(content)), new(Plan)
 	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(plan); err == nil && decoder.More() {
+	if err = decoder.Decode(plan); err == nil && len(bytes.TrimSpace(content[decoder.InputOffset():])) > 0 {
 		err = errors.New("more text follows its end")
 	}
 	if err != nil {

@@ -950,6 +950,16 @@
   file: internal/admin/correction/changes.go
   original: "[stored.PlanTimestamp] = stored.IsLast;"
   mutated: "[stored.PlanTimestamp] = false;"
+- name: ignore-another-tickets-registration
+  test: TestCorrections
+  file: internal/admin/correction/trace.go
+  original: "return t.checkSelection(stored)"
+  mutated: "_ = stored"
+- name: keep-excess-restorations
+  test: TestCorrections
+  file: internal/admin/correction/plan.go
+  original: "changeRestoration && amount < 0:"
+  mutated: "changeRestoration && false:"
 - name: settlement-ignores-max-stack
   expected_violation: "fits no max_stack"
   target: ledger
