@@ -66,3 +66,16 @@ The notifications are now in slabs, which also saves an allocation for each. The
 
 It became slow in 7 of 12 runs, from 14 s into the load or later, which is after the first checkpoints have raised the writes from 270 MB/s to between 350 and 530. It then still took about 330 MB/s. That looks like a limit of the host, which was
 [not confirmed earlier](disk-sharing.md) and is not proved now. All three nodes share that disk, so no majority avoids it. Nothing was changed.
+
+## Result
+
+**The target is not shown.** Two series of runs with the final code, the natural collections and the data on the disk both met a busy host, and no run of either build held 240,000/s. The first lost up to 10 cores to steal. The second:
+
+| Build | Steal, cores | A write took 3 to 14 ms from second | Committed, thousands/s | p50, ms, of the first 10 s |
+|---|---|---|---|---|
+| Followers do not yield | 1.3 to 4.8 | 16 | 209 | 21 to 51 |
+| They yield | 1.2 to 3.6 | 20 | 224 | 30 to 118 |
+| They yield | 1.2 to 4.0 | 16 | 218 | 29 to 40 |
+
+So the only evidence of a gain is that of the forced collections, about a third of their p99. In these three runs the disk was the larger cause: once it was slow, the cluster committed less than was offered until the end. The next step is
+to write less. The log and the history take 270 MB/s, and checkpoints about 100 more.

@@ -21,6 +21,20 @@ Cells are writes for each batch; p50; p99 in ms.
 So the same packets save 2 ms of the median. The threshold rises and falls until the node writes nine tenths of its limit of batches. A node whose requests alone take over 44% of that limit makes no early write, as before:
 on one machine the model gained 1 ms there for a third more writes, and CPU is what that machine lacks.
 
+## Measured
+
+`peak --nodes 12 --shards 24 --scale 0.25 --rate 100000 --round-trip 3.5ms` with rounds of 3 ms, for 8 s on one 32-core guest that lost 1 to 2 cores to steal, one run each. The second build also has [followers that yield](collections-and-followers.md).
+
+| | Linger of the median; of the slowest 1%, ms | p50; p99, ms | Packets an action | CPU, µs |
+|---|---|---|---|---|
+| One early write | 4.7; 7.1 | 41.7; 129 | 1.17 | 140 |
+| By total wait | 3.7; 5.4 | 42.5; 122 | 1.31 | 140 |
+
+**The linger fell by 1 ms, and the median did not.** Those nodes had few clients, so the threshold was probably at its minimum, and spent more packets than before. The model's case of equal packets was not measured.
+
+On [twelve machines](twelve-machines.md) the median's linger was 4.4 ms at 200,000/s and 9.3 ms at 400,000/s, where I had expected 2 to 3. A node there makes no early write above 5,555 batches a second, and has 5,000 while
+all twelve share the clients. So two slow nodes that hand theirs over would end the early writes of all others. That is inferred, and the earlier rule had the same step.
+
 ## The floor of twelve machines
 
 A forwarded action crosses the network six times on one shard, and nine times on two. Besides, it waits:
@@ -30,7 +44,7 @@ A forwarded action crosses the network six times on one shard, and nine times on
 | For a send phase: at the gateway, and after each execution | 2 | 3 | 1.5 each |
 | For a propose phase | 1 | 2 | Up to 1.5 each |
 | For the cycles of the SDK and the gateway | 3 | 3 | 0.5 each |
-| For its batch | 1 | 1 | 2 to 4 |
+| For its batch | 1 | 1 | 4 to 9, as measured |
 
 The model's crossings are independent, a constant plus a lognormal delay that is fitted to a measured round trip. A sync and an execution take 1 ms each, and nothing lingers. Cells are p50; p99 in ms.
 

@@ -32,3 +32,8 @@ the shared machine's load average rose from 41 to 82, committed only 96,000 sell
 
 In local runs, the largest stage of the slowest 1% was `channel`, with 17 ms. That stage includes a wait for a reservation. A sell holds its stack for two consensus rounds, and each seller sells five
 times a second from one stack, so several percent of the sells should wait for another. This was inferred, not traced. Reserving a quantity of a stack, as for money, would remove that wait. It is a new rule of the state machine, and was not built.
+
+## A later run
+
+One run of `hot-book-with-peak` for 10 s, on a 32-core guest that lost 1 to 3 cores to steal, committed 268,000 actions/s at 71 µs, of which 189,000 were sells. The nodes' cores had 5 to 7 of 24 idle. Apart from admission, the largest stages were
+`channel` with 65 ms and the second shard's execution, apply queue and proposer with 55 together. So in that run the book's shard was the limit, and not the machine.

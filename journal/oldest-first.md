@@ -83,3 +83,10 @@ Deferred requests now start under the ordinary limit whenever they have had less
 
 The waiting is only moved: above about 62% of the capacity, new calls now wait up to 2.5 s so that old ones do not reach their timeouts. A share of one half would bind at half load, where the spare capacity is enough
 and new calls should stay fast. It was not run.
+
+Two later runs on real processes, one each, on a guest with some steal:
+
+| Workload | Result |
+|---|---|
+| `quorum-loss --duration 40s`, without the checker | The backlog ended 3.8 s after the return, at up to 209,000/s, and all calls were normal after 4.6 s. **The target of 3 s is still missed.** The limit is the capacity, which no order changes. |
+| `overload --scale 0.15 --rate 60000 --duration 14s` on 4 cores; the checker passes | 47,800/s committed of 180,000. Of the 903,945 other actions, all but 3,192 ended with code 201. The maximum of those cores was not measured. |
