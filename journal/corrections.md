@@ -55,6 +55,11 @@ Each `apply` registers, and not only a ticket's first, because the other ticket'
 
 **A lowered holding was ignored**, and everything was burned. The holdings now bound the burn and order its stacks. A number without quotes got the decoder's error, which has no offset, so `ReadPlan` searches for the line.
 
+**Two gaps in the checker.** It skipped history pages with a `credential_id`, and did not check where a settlement's splits go. The first model of the filter was wrong: a listing shows the sender
+only to the actor and the related accounts, so a payment is not in its recipient's filtered page.
+
+**Open.** If two tickets share a craft, the first restores the faulty inputs of the second, whose trace cannot tell which craft a restoration is for.
+
 ## Figures
 
 On a guest that other jobs kept at a load average of 60 to 110.

@@ -216,6 +216,7 @@ const (
 // checkDeliveredStacks checks that the settlement s splits exactly the stacks that it delivers above max_stack, to that size.
 // effects are those on one account.
 func (p *partition) checkDeliveredStacks(s *step, effects []*meridianv1.Effect) {
+	p.checkSplitDestinations(s, effects)
 	if s.catalogs == nil && !slices.ContainsFunc(effects, func(effect *meridianv1.Effect) bool { return effect.Type == itemSplit }) {
 		return
 	}
@@ -245,6 +246,19 @@ func (p *partition) checkDeliveredStacks(s *step, effects []*meridianv1.Effect) 
 	}
 	if len(splits) > 0 {
 		p.reportStep(PromiseMatching, s, "it splits the stacks %v, which it has not delivered", splits)
+	}
+}
+
+// checkSplitDestinations checks that each stack that the settlement s splits off is in the account and the container of its delivery.
+func (p *partition) checkSplitDestinations(s *step, effects []*meridianv1.Effect) {
+	deliveries := map[uint64]*meridianv1.Effect{}
+	for _, effect := range effects {
+		stack := deliveries[effect.RelatedItemId]
+		if effect.Type == itemFromMarket {
+			deliveries[effect.ItemId] = effect
+		} else if effect.Type == itemSplitCreated && (stack.GetAccount() != effect.Account || stack.GetContainerId() != effect.ContainerId) {
+			p.reportStep(PromiseMatching, s, "it splits off {%v}, which is outside the account or the container of its delivery", effect)
+		}
 	}
 }
 

@@ -152,6 +152,22 @@ var fencingCorruptions = []corruption{
 	}},
 }
 
+// splitDelivery makes the settlement of the first bidder's goods split one unit off, into containerID of account.
+func (s *scenario) splitDelivery(account, containerID uint64) {
+	isDelivery := func(effect *meridianv1.Effect) bool {
+		return effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET && effect.Account == firstBidder
+	}
+	record := s.findRecord(func(record *meridianv1.TransactionRecord) bool {
+		return slices.ContainsFunc(record.Effects, isDelivery)
+	})
+	split := record.Effects[slices.IndexFunc(record.Effects, isDelivery)].CloneVT()
+	split.Type, split.Quantity, split.Counterparty, split.RelatedItemId = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, 1, account, split.ItemId+1000
+	record.Effects = append(record.Effects, split, &meridianv1.Effect{
+		Type: meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, Account: account, Counterparty: firstBidder, ContainerId: containerID,
+		ItemId: split.RelatedItemId, RelatedItemId: split.ItemId, ItemType: split.ItemType, Quantity: 1, Version: 1,
+	})
+}
+
 var marketAndHistoryCorruptions = []corruption{
 	{name: "a fill skips the oldest order", expected: checker.PromiseMatching, apply: func(s *scenario) {
 		fill := s.getEffect("sale", meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED)
@@ -177,6 +193,22 @@ var marketAndHistoryCorruptions = []corruption{
 	}},
 	{name: "a history page has a wrong effect", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("history").History.Records[0].Effects[0].Quantity++
+	}},
+	{name: "a history page has a wrong credential", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("history").History.Records[0].CredentialId++
+	}},
+	{name: "the page of a credential lacks a record", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		page := s.getResponse("history of the credential").History
+		page.Records = page.Records[1:]
+	}},
+	{name: "a page ignores its credential", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("history of another credential").History = s.getResponse("history").History
+	}},
+	{name: "a settlement splits into another account", expected: checker.PromiseMatching, evidence: "outside the account", apply: func(s *scenario) {
+		s.splitDelivery(seller, 0)
+	}},
+	{name: "a settlement splits into another container", expected: checker.PromiseMatching, evidence: "outside the account", apply: func(s *scenario) {
+		s.splitDelivery(firstBidder, s.getResponse("mint").Action.CreatedItemIds[0])
 	}},
 	{name: "no client sent a transaction", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
 		s.appendCopy(s.getRecord("last")).RequestId[0]++

@@ -33,6 +33,7 @@ type historyEntry struct {
 	returnTime    int64
 	effectDigest  uint64
 	kindHash      uint64
+	credentialID  uint64
 }
 
 func (e *historyEntry) compare(position *meridianv1.Position) int {
@@ -73,8 +74,12 @@ func (p *partition) indexHistory(t *task) {
 	if !p.isInWindow(p.records.mentions.histories[subject], t.step) {
 		return
 	}
-	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, xxh3.HashString(record.Kind)}
+	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, xxh3.HashString(record.Kind), 0}
 	isListed := t.kind == subjectRelatedAccount || t.kind == subjectAccount && record.Actor == t.subject
+	if isListed {
+		// Only the listings of the actor and of the related accounts show the sender.
+		entry.credentialID = record.CredentialId
+	}
 	for _, effect := range t.effects {
 		if t.kind == subjectBook && !isReport(effect) || t.kind != subjectBook && !isBookEffect(effect) && effect.Account == t.subject {
 			entry.effectDigest += newChange(effect).digest()
@@ -107,8 +112,9 @@ func (r *replay) checkHistoryPage(c *call) {
 	for _, entry := range slices.Backward(entries) {
 		switch {
 		case query.GetKind() != "" && entry.kindHash != xxh3.HashString(query.Kind):
+		case query.GetCredentialId() != 0 && entry.credentialID != query.CredentialId:
 		case len(records) > 0 && records[0].Timestamp == entry.timestamp && records[0].TransactionId == entry.transactionID:
-			if xxh3.HashString(records[0].Kind) != entry.kindHash ||
+			if xxh3.HashString(records[0].Kind) != entry.kindHash || records[0].CredentialId != entry.credentialID ||
 				subject.kind != subjectRelatedAccount && digestEffects(records[0].Effects) != entry.effectDigest {
 				r.reportCall(PromiseHistory, c, "record {%v} differs from the feed", records[0])
 				return
@@ -122,7 +128,7 @@ func (r *replay) checkHistoryPage(c *call) {
 		}
 	}
 	if len(records) > 0 {
-		r.reportCall(PromiseHistory, c, "record {%v} is out of order, or not in the feed", records[0])
+		r.reportCall(PromiseHistory, c, "record {%v} is out of order, excluded by a filter, or not in the feed", records[0])
 	}
 }
 

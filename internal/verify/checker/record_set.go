@@ -171,8 +171,8 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		found.items.add(body.GetItem.GetItemId())
 		found.accounts.add(r.getResponse(c).GetItem().GetAccount())
 	case *meridianv1.Request_ListHistory:
-		if body.ListHistory.GetSplitRecords() || body.ListHistory.GetCredentialId() != 0 {
-			break // The rules of listings are about whole records of any credential.
+		if body.ListHistory.GetSplitRecords() {
+			break // The rules of listings are about whole records.
 		}
 		c.kind = callListHistory
 		if subject := getHistorySubject(body.ListHistory); c.succeeded() {

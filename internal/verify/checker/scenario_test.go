@@ -120,7 +120,11 @@ func (r *scenarioRun) sendTransfers() {
 	r.commit("move", newMove(seller, buyer, itemID))
 	r.read("inventories", &meridianv1.AccountQuery{Account: seller, ItemLimit: 10}, &meridianv1.AccountQuery{Account: buyer, ItemLimit: 10})
 	r.send("get item", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: itemID}}})
-	r.send("history", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: seller}}})
+	page := r.send("history", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: seller}}}).History
+	for index, name := range []string{"history of the credential", "history of another credential"} {
+		filtered := &meridianv1.ListHistory{Account: seller, CredentialId: page.Records[0].CredentialId + uint64(index)}
+		r.send(name, meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: filtered}})
+	}
 }
 
 func (r *scenarioRun) sendOrders() {
