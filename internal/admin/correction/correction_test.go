@@ -33,6 +33,7 @@ func TestCorrections(t *testing.T) {
 		"a delivery that the catalog splits is traced":        checkSplitDeliveryIsTraced,
 		"a large step takes several transactions":             checkLargeStep,
 		"of two concurrent tickets, one applies":              checkConcurrentTickets,
+		"a registration alone refuses another ticket":         checkRegistrationRefusesAnotherTicket,
 		"wider flags charge restored inputs back":             checkWiderFlagsChargeInputsBack,
 		"a consumed output charges restored inputs back":      checkConsumedOutputChargesInputsBack,
 		"a purchase from a vendor is refunded":                checkVendorPurchaseIsRefunded,

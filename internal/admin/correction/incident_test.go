@@ -202,6 +202,18 @@ func drawMarketAction(player client.Party, view *meridianv1.AccountView, ore *me
 	return client.NewPlaceOrder(player, placed)
 }
 
+// placeRestingOrder offers a unit of pureOre above every bid, since the random actions may leave none in a book.
+func (s *incident) placeRestingOrder() {
+	var err error
+	for account := uint64(1); account <= playerCount/2; account++ {
+		placed := &meridianv1.PlaceOrder{Commodity: pureOre, Side: meridianv1.Side_SIDE_SELL, Price: 100, Quantity: 1, ItemId: drawItem(s.listItems(account), pureOre).Id}
+		if _, err = s.session.Call(s.Context(), client.NewPlaceOrder(s.getParty(account), placed)); err == nil {
+			return
+		}
+	}
+	s.Fatalf("no player can offer item type %d: %v", pureOre, err)
+}
+
 // closeOrders returns once no player has an open order or a payable.
 func (s *incident) closeOrders() {
 	for account := uint64(1); account <= playerCount; account++ {
@@ -216,6 +228,7 @@ func (s *incident) closeOrders() {
 func TestCorrectionOfAnIncidentWhilePlayersAreOnline(t *testing.T) {
 	s, selection := startIncident(t)
 	s.runPlayers(t.Context(), furtherActionCount)
+	s.placeRestingOrder()
 	plan := s.createPlan("INC-1", selection)
 	supply, pure, mixed := s.auditSupply(), plan.findBalance(pureOre), plan.findBalance(mixedOre)
 	if plan.MintCount != faultyMintCount || pure.Minted != "10000" || mixed.Minted != "10000" || pure.Consumed != "0" || pure.InBooks == "0" ||

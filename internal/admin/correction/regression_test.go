@@ -39,6 +39,20 @@ func checkConcurrentTickets(c *testCase) {
 	}
 }
 
+func checkRegistrationRefusesAnotherTicket(c *testCase) {
+	c.mintFaultyOre(c.first, 10)
+	otherPlan := c.createPlan("unregistered", c.selection)
+	registered, err := newTrace(c.operator, c.Name(), c.selection)
+	c.requireNoError(err)
+	c.requireNoError((&applier{trace: registered}).registerSelection(c.Context()))
+	if _, err := Apply(c.Context(), c.operator, otherPlan, func(int64) {}); !strings.Contains(fmt.Sprint(err), "may have the same mints") {
+		c.Fatalf("error %v, expected the refusal of the second ticket", err)
+	}
+	c.expectState("10/10000 0/10000 0/10000")
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
 // craftShip burns the stacks inputs of the first account, and returns the ID of the ship.
 func (c *testCase) craftShip(inputs ...uint64) uint64 {
 	craft := newTransaction(c.first, "craft")
