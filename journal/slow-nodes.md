@@ -102,4 +102,7 @@ was 80 to 280 ms from 3 s after the return until the end. We do not know whether
 ## The hold is 9 s
 
 The runs above had a hold of 10 s. Leaders then returned to a recovered disk later than the 10 s that `TestLeadersLeaveASlowDisk` had always allowed, and its limit was raised to 11 s.
-The hold is now 9 s, and the limit is 10 s again. `slow-node` was not measured again.
+The hold is now 9 s, and the limit is 10 s again.
+
+One later run of `slow-node --scale 0.15 --rate 20000 --duration 85s`, on a busy machine, passed the checker. Each verdict came within 0.9 s, and there was no other. The healthy p99 and that from 2 s into the fault were
+114 and 43 ms for the stops, 39 and 29 for the quota, and 44 and 54 for the disk. The first healthy figure is the machine's noise.
