@@ -11,3 +11,12 @@
 **Not changed.** Such a node still answers `GetStatus`. It cannot tell a revoked token from a valid one, and refusing both would hide the advice that an operator needs in an outage.
 
 **Test.** `TestIsolatedNodeRefusesARevokedOperator`.
+
+## A lagging node omitted a new credential
+
+On an overloaded machine, `TestScopeContainsInstance` once listed the credentials right after a creation, and the new one was missing. The check above only asks that the node has caught up recently. The answer came from its own copy of the topology,
+and each command may reach another node. The list's digest was not the cause. `ListCredentials` now waits for a barrier of the topology group, as a revocation does.
+
+**Cost.** The list needs a majority of that group. A backup must work without one, and merges the lists of several nodes, so it sets `allow_stale`. A `backup --follow` of an earlier release does not, and needs that majority until it is replaced.
+
+**Test.** `TestLaggingNodeListsEveryCommittedChange`.

@@ -578,7 +578,9 @@ func (x *RevokeCredentialRequest) GetId() uint64 {
 type ListCredentialsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of an earlier list, from any node. If the list still has it, the response has no credentials.
-	KnownDigest   uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	KnownDigest uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	// The node answers from its own copy, which may lack recent changes, and so needs no majority of the topology group.
+	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *ListCredentialsRequest) GetKnownDigest() uint64 {
 		return x.KnownDigest
 	}
 	return 0
+}
+
+func (x *ListCredentialsRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 type CredentialList struct {
@@ -720,9 +729,11 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x18ReissueCredentialRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\")\n" +
 	"\x17RevokeCredentialRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\";\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\\\n" +
 	"\x16ListCredentialsRequest\x12!\n" +
-	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"c\n" +
+	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1f\n" +
+	"\vallow_stale\x18\x02 \x01(\bR\n" +
+	"allowStale\"c\n" +
 	"\x0eCredentialList\x129\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest*t\n" +

@@ -37,6 +37,7 @@ type CredentialsClient interface {
 	RevokeCredential(ctx context.Context, in *RevokeCredentialRequest, opts ...grpc.CallOption) (*Credential, error)
 	// ReissueCredential returns a token of the present key for the credential of a valid token.
 	ReissueCredential(ctx context.Context, in *ReissueCredentialRequest, opts ...grpc.CallOption) (*CreatedCredential, error)
+	// ListCredentials includes every creation and revocation that has succeeded, through any node.
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 }
 
@@ -100,6 +101,7 @@ type CredentialsServer interface {
 	RevokeCredential(context.Context, *RevokeCredentialRequest) (*Credential, error)
 	// ReissueCredential returns a token of the present key for the credential of a valid token.
 	ReissueCredential(context.Context, *ReissueCredentialRequest) (*CreatedCredential, error)
+	// ListCredentials includes every creation and revocation that has succeeded, through any node.
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	mustEmbedUnimplementedCredentialsServer()
 }

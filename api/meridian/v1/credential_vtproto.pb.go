@@ -195,6 +195,7 @@ func (m *ListCredentialsRequest) CloneVT() *ListCredentialsRequest {
 	}
 	r := new(ListCredentialsRequest)
 	r.KnownDigest = m.KnownDigest
+	r.AllowStale = m.AllowStale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -500,6 +501,9 @@ func (this *ListCredentialsRequest) EqualVT(that *ListCredentialsRequest) bool {
 		return false
 	}
 	if this.KnownDigest != that.KnownDigest {
+		return false
+	}
+	if this.AllowStale != that.AllowStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1016,6 +1020,16 @@ func (m *ListCredentialsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowStale {
+		i--
+		if m.AllowStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.KnownDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownDigest))
@@ -1256,6 +1270,9 @@ func (m *ListCredentialsRequest) SizeVT() (n int) {
 	_ = l
 	if m.KnownDigest != 0 {
 		n += 9
+	}
+	if m.AllowStale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2353,6 +2370,26 @@ func (m *ListCredentialsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,14 @@ type credentialListing struct {
 // ListCredentials returns the credentials in order of creation. It includes the revocations that only the node's shards
 // have, so a backup that asks a shard's leader after its cut gets every revocation that had succeeded.
 func (s *Service) ListCredentials(ctx context.Context, request *meridianv1.ListCredentialsRequest) (*meridianv1.CredentialList, error) {
+	// A node that may not answer says so here, without a wait for CatchUp.
 	stored, err := s.registry.ListCredentials(ctx)
+	if err == nil && !request.GetAllowStale() {
+		if err = s.registry.CatchUp(ctx); err != nil {
+			return nil, describeRegistryError(err, "list credentials")
+		}
+		stored, err = s.registry.ListCredentials(ctx)
+	}
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "list credentials: %v", err)
 	}

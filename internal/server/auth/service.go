@@ -77,9 +77,9 @@ func (s *Service) ReissueCredential(ctx context.Context, request *meridianv1.Rei
 	return &meridianv1.CreatedCredential{Credential: credential, Token: token, CaCertificate: s.verifier.authority.CertificatePEM()}, nil
 }
 
-// findCredential returns a copy of the stored credential with id, or a gRPC status error.
+// findCredential returns a copy of the stored credential with id, or a gRPC status error. It follows CatchUp.
 func (s *Service) findCredential(ctx context.Context, id uint64) (*meridianv1.Credential, error) {
-	list, err := s.ListCredentials(ctx, nil)
+	list, err := s.ListCredentials(ctx, &meridianv1.ListCredentialsRequest{AllowStale: true})
 	if err != nil {
 		return nil, err
 	}

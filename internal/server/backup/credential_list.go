@@ -95,7 +95,7 @@ func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, er
 	ctx, cancel := n.detector.newCallContext(ctx, callTimeout, topologyHostTimeout)
 	defer cancel()
 	known := n.knownList.Load()
-	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{KnownDigest: known.GetDigest()})
+	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{KnownDigest: known.GetDigest(), AllowStale: true})
 	switch {
 	case err != nil:
 		return nil, err
