@@ -27,12 +27,18 @@ An empty directory cannot say whether it is new, so the node's knowledge decides
 
 | Node | An empty directory is |
 |---|---|
-| The first node, before the cluster forms | A new archive. A missing directory still stops this node, as a wrong flag should |
+| The first node, when it forms the cluster | A new archive. A missing directory still stops this node, as a wrong flag should |
+| The first node of a restore whose backup needs the archive, or one from an image that finds its cluster | Not the archive |
 | One that joins | Not the archive: the first node has marked that |
 | One that has seen the marker, which a file in its data directory records | Not the archive |
 | Any other, as after an upgrade or when the flag is added | A new archive, unless a replica has a receipt or an archived run. The marker is written with the first object |
 
 A directory with a segment's object is the archive of an earlier release, and gets the marker. Only the first node touches the directory at its start, since a call of a lost NFS server can block for ever.
+
+The first version wrote the marker at the start of any node with only the files of `init`. An operator's test (a model's) restored a cluster with that node's share unmounted: it marked the mount point, wrote objects there and deleted its segments.
+An image from `init` marked it too. The marker is now written when the node forms a cluster, unless the restore's settings have `needs_archive`. Nodes archive only after that, or those that wait to join would report the missing marker.
+
+Two cases remain that a node cannot tell from a new archive: a share that is unmounted when a cluster forms that needs no archived history, and one that is unmounted at the first start after an upgrade, on a node with no open replica that has archived a segment.
 
 ## Cost
 
@@ -44,3 +50,4 @@ Each start also listed the whole archive into memory, to find abandoned temporar
 
 `TestNodesStartAndCommitWhileTheShareIsUnmounted` restarts a real cluster without the directory, and then with an empty one. `TestOnlyVerifiedFilesOfARedundantArchiveAreDeleted` cuts the power during the archiver's steps, across splits and merges,
 with a store that fails, and that acknowledges uploads which it has dropped, damaged or truncated. After each cut, every object that a replica needs must be intact. It found no further fault.
+`TestRestoredClusterWritesNothingIntoAMountPoint` and `TestImageOfTheFirstNodeWritesNothingIntoAMountPoint` cover the first node.

@@ -1503,8 +1503,10 @@ type RestoreSource struct {
 	CutTimestamp int64 `protobuf:"varint,5,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
 	// The manifest's ancestor_cluster_ids, and then its cluster_id. Empty after a restore by the first two releases.
 	AncestorClusterIds []string `protobuf:"bytes,6,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A part of the backup's history is only in the archive of its cluster.
+	NeedsArchive  bool `protobuf:"varint,7,opt,name=needs_archive,json=needsArchive,proto3" json:"needs_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreSource) Reset() {
@@ -1577,6 +1579,13 @@ func (x *RestoreSource) GetAncestorClusterIds() []string {
 		return x.AncestorClusterIds
 	}
 	return nil
+}
+
+func (x *RestoreSource) GetNeedsArchive() bool {
+	if x != nil {
+		return x.NeedsArchive
+	}
+	return false
 }
 
 type NodeRecord struct {
@@ -3335,7 +3344,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fWrongAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xe7\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x8c\x02\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
@@ -3343,7 +3352,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
 	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xc3\x02\n" +
+	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\x12#\n" +
+	"\rneeds_archive\x18\a \x01(\bR\fneedsArchive\"\xc3\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +

@@ -439,6 +439,7 @@ func (m *RestoreSource) CloneVT() *RestoreSource {
 	r.Directory = m.Directory
 	r.RestoreId = m.RestoreId
 	r.CutTimestamp = m.CutTimestamp
+	r.NeedsArchive = m.NeedsArchive
 	if rhs := m.ManifestSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1686,6 +1687,9 @@ func (this *RestoreSource) EqualVT(that *RestoreSource) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NeedsArchive != that.NeedsArchive {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3951,6 +3955,16 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsArchive {
+		i--
+		if m.NeedsArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.AncestorClusterIds) > 0 {
 		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AncestorClusterIds[iNdEx])
@@ -6142,6 +6156,9 @@ func (m *RestoreSource) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NeedsArchive {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10302,6 +10319,26 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AncestorClusterIds = append(m.AncestorClusterIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -200,7 +200,7 @@ func (b *Backup) GetSource() *meridianv1.RestoreSource {
 		slotMap.Version = max(slotMap.Version, cut.SlotMapVersion)
 	}
 	return &meridianv1.RestoreSource{
-		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil),
+		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil), NeedsArchive: b.NeedsArchive(),
 		RestoreId:          query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID),
 		AncestorClusterIds: append(slices.Clone(b.Manifest.AncestorClusterIds), b.Manifest.ClusterId),
 	}

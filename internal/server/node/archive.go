@@ -7,8 +7,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
-// startArchiver runs before the node joins, so that a wrong flag registers no node.
-func (p *process) startArchiver(ctx context.Context) error {
+// openArchiver runs before the node joins, so that a wrong flag registers no node.
+func (p *process) openArchiver(ctx context.Context) error {
 	identity, err := readIdentity(p.config.DataDirectory)
 	if err != nil {
 		return err
@@ -18,8 +18,8 @@ func (p *process) startArchiver(ctx context.Context) error {
 	if identity == nil {
 		config.NodeState = archive.NodeJoining
 	} else if (topology.State{Topology: identity.Topology}).IsUnformed() && !p.hasCoreFiles() {
-		config.NodeState = archive.NodeFounding
+		config.NodeState = archive.NodeUnformed
 	}
-	p.archiver, err = archive.Start(ctx, config, p.config.Logger)
+	p.archiver, err = archive.Open(ctx, config, p.config.Logger)
 	return err
 }

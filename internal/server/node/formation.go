@@ -108,6 +108,10 @@ func (p *process) formCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A cluster that the node has only found has its archive, and so has one whose backup needs that of its original.
+	if err := p.archiver.RecordFormation(n.hasJoined && !state.Settings.GetRestore().GetNeedsArchive()); err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
 	p.identity.Topology = state.Topology
 	return writeIdentity(p.config.DataDirectory, p.identity)
 }

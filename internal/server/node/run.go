@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 	p := &process{config: config, logger: config.Logger, location: location, incarnation: rand.Uint64() | 1, failures: make(chan error, 1)}
-	if err := p.startArchiver(ctx); err != nil {
+	if err := p.openArchiver(ctx); err != nil {
 		return err
 	}
 	if err := p.loadIdentity(ctx); err != nil {
@@ -120,6 +120,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	go p.archiver.AdvanceArchive(ctx, p.logger)
 	if err := platform.RaiseTimerSlack(); err != nil {
 		p.logger.Info("the timer slack stays at its default, which costs CPU", "cause", err)
 	}

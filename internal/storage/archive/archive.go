@@ -102,8 +102,8 @@ func (a *Archiver) GetLastError() string {
 	return message
 }
 
-// Start returns an Archiver that runs until ctx ends.
-func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, error) {
+// Open returns an Archiver whose calls fail once ctx has ended.
+func Open(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, error) {
 	archiver := &Archiver{}
 	if config.Location == "" {
 		if config.IsRedundant {
@@ -131,8 +131,6 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 			return waitFor(ctx, pollInterval)
 		},
 	}
-	go archiver.advanceArchive(ctx, logger)
-	go archiver.reportStalls(ctx, logger)
 	go func() {
 		if err := store.DeleteAbandonedFiles(""); err != nil {
 			logger.Warn("cannot delete the temporary files of interrupted uploads from the archive", "error", err)
@@ -149,7 +147,12 @@ func (a *Archiver) openStore(ctx context.Context, config Config) (_ Store, err e
 	return a.directory, err
 }
 
-func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
+// AdvanceArchive runs until ctx ends. It is called once the cluster has formed, because a new archive has no marker before.
+func (a *Archiver) AdvanceArchive(ctx context.Context, logger *slog.Logger) {
+	if a.Archive == nil {
+		return
+	}
+	go a.reportStalls(ctx, logger)
 	for delay := pollInterval; waitFor(ctx, delay); {
 		message := ""
 		a.isAdvancing.Store(true)

@@ -189,7 +189,7 @@ func TestBadConfigurationNamesTheCause(t *testing.T) {
 		"http://127.0.0.1:1":                    "expected http(s)://HOST",
 		"http://key:secret@127.0.0.1:1/bucket":  "without credentials",
 	} {
-		_, err := Start(t.Context(), Config{Location: location, IsRedundant: true}, slog.Default())
+		_, err := Open(t.Context(), Config{Location: location, IsRedundant: true}, slog.Default())
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("location %q gave error %v, expected %q", location, err, expected)
 		}

@@ -25,8 +25,9 @@ type NodeState int
 
 // The states.
 const (
-	// NodeFounding creates the cluster, so an empty directory is a new archive, and a missing one is a wrong flag.
-	NodeFounding NodeState = iota
+	// NodeUnformed has only the files of `meridian init` or `restore`, so a missing directory is a wrong flag. Whether an empty one is a
+	// new archive is unknown until Archiver.RecordFormation.
+	NodeUnformed NodeState = iota
 	// NodeJoining has an empty data directory, and takes the archive for existing.
 	NodeJoining
 	// NodeRestarting is any other.
@@ -44,7 +45,7 @@ type mountedDirectory struct {
 	hasArchivedSegments func() bool
 }
 
-// openMountedDirectory touches config.Location only with NodeFounding, because a call of a lost share may block.
+// openMountedDirectory touches config.Location only with NodeUnformed, because a call of a lost share may block.
 func openMountedDirectory(config Config, hasArchivedSegments func() bool) (*mountedDirectory, error) {
 	m := &mountedDirectory{directoryStore: newDirectoryStore(config.Location), knownPath: filepath.Join(config.DataDirectory, knownFileName), hasArchivedSegments: hasArchivedSegments}
 	m.verifyMount = func() error { return m.verifyMarker(false) }
@@ -55,13 +56,24 @@ func openMountedDirectory(config Config, hasArchivedSegments func() bool) (*moun
 		return nil, err
 	case config.NodeState == NodeJoining:
 		return m, m.rememberArchive()
-	case config.NodeState == NodeFounding:
+	case config.NodeState == NodeUnformed:
 		if _, err := openDirectory(config.Location); err != nil {
 			return nil, err
 		}
-		return m, m.verifyMarker(true)
 	}
 	return m, nil
+}
+
+// RecordFormation is called by the first node before it stores the topology of a formed cluster. With startsArchive, that cluster has
+// no archive yet, and the directory becomes it. Otherwise an empty directory is a mount point.
+func (a *Archiver) RecordFormation(startsArchive bool) error {
+	switch {
+	case a.directory == nil:
+		return nil
+	case startsArchive:
+		return a.directory.verifyMarker(true)
+	}
+	return a.directory.rememberArchive()
 }
 
 func (m *mountedDirectory) rememberArchive() error {

@@ -28,14 +28,16 @@ func TestOnlyANewArchiveStartsInADirectoryWithoutAMarker(t *testing.T) {
 		name                                   string
 		states                                 []NodeState
 		hasArchivedSegments, hasObject, isUsed bool
+		hasArchive                             bool
 	}{
-		{name: "first node", states: []NodeState{NodeFounding}, isUsed: true},
+		{name: "first node", states: []NodeState{NodeUnformed}, isUsed: true},
+		{name: "first node of a cluster that has an archive", states: []NodeState{NodeUnformed}, hasArchive: true},
 		{name: "first use of the flag", states: []NodeState{NodeRestarting, NodeRestarting}, isUsed: true},
 		{name: "archive of an earlier release", states: []NodeState{NodeJoining}, hasArchivedSegments: true, hasObject: true, isUsed: true},
 		{name: "upgrade without the share", states: []NodeState{NodeRestarting}, hasArchivedSegments: true},
 		{name: "new node without the share", states: []NodeState{NodeJoining}},
 		{name: "restart of such a node", states: []NodeState{NodeJoining, NodeRestarting}},
-		{name: "restart before the first segment", states: []NodeState{NodeFounding, NodeRestarting}},
+		{name: "restart before the first segment", states: []NodeState{NodeUnformed, NodeRestarting}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			config := Config{DataDirectory: t.TempDir()}
@@ -46,7 +48,10 @@ func TestOnlyANewArchiveStartsInADirectoryWithoutAMarker(t *testing.T) {
 					requireNoError(t, os.WriteFile(filepath.Join(config.Location, "0000000000-00.segment"), nil, 0o600))
 				}
 				store, err = openMountedDirectory(config, func() bool { return test.hasArchivedSegments })
-				requireNoError(t, err)
+				if requireNoError(t, err); config.NodeState == NodeUnformed {
+					assertEmptyDirectory(t, config.Location)
+					requireNoError(t, (&Archiver{directory: store}).RecordFormation(!test.hasArchive))
+				}
 			}
 			if err := store.ReadObject("object", 0, 1, io.Discard); errors.Is(err, fs.ErrNotExist) != test.isUsed {
 				t.Errorf("ReadObject returned %v, expected a missing object: %t", err, test.isUsed)
@@ -94,4 +99,33 @@ func TestNodesStartAndCommitWhileTheShareIsUnmounted(t *testing.T) {
 
 	requireNoError(t, errors.Join(os.Remove(location), os.Rename(location+".offline", location)))
 	c.checkAnswers(ctx)
+}
+
+func TestRestoredClusterWritesNothingIntoAMountPoint(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	old, location, backupDirectory := &agedCluster{t: t, hasOnlyOrderedIDs: true}, t.TempDir(), ""
+	options := localcluster.Options{ShardCount: 1, NodeArguments: []string{"--archive=" + location, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}}
+	old.start(ctx, options)
+	old.commitMints(ctx, 160)
+	for backupDirectory == "" || countFiles(backupDirectory, "0000000000.segment") > 0 {
+		backupDirectory = t.TempDir()
+		requireNoError(t, old.RunCommand(ctx, "backup", backupDirectory))
+	}
+	for _, node := range old.Nodes() {
+		requireNoError(t, node.Kill())
+	}
+	requireNoError(t, errors.Join(os.Rename(location, location+".offline"), os.Mkdir(location, 0o700)))
+
+	restored := &agedCluster{t: t, hasOnlyOrderedIDs: true, requests: old.requests, results: old.results}
+	options.RestoreArguments = []string{backupDirectory, "--old-cluster-dead"}
+	restored.start(ctx, options)
+	_, err := restored.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool {
+		assertEmptyDirectory(t, location)
+		return strings.Count(strings.Join(status.Warnings, "\n"), "mount its share") == len(restored.Nodes())
+	})
+	requireNoError(t, err)
+
+	requireNoError(t, errors.Join(os.Remove(location), os.Rename(location+".offline", location)))
+	restored.checkAnswers(ctx)
 }

@@ -838,6 +838,16 @@
   file: internal/storage/archive/mounted_directory.go
   original: "(m.isKnown.Load() || m.hasArchivedSegments())"
   mutated: "false"
+- name: first-node-marks-any-directory
+  test: TestOnlyANewArchiveStartsInADirectoryWithoutAMarker
+  file: internal/storage/archive/mounted_directory.go
+  original: "case startsArchive:"
+  mutated: "case true:"
+- name: stale-credential-list
+  test: TestLaggingNodeListsEveryCommittedChange
+  file: internal/server/auth/listing.go
+  original: "!request.GetAllowStale()"
+  mutated: "false"
 - name: drop-index-before-its-checkpoint
   test: TestIndexIsDeletedOnlyOnceAConfirmedStateAllowsIt
   file: internal/storage/history/index_drop.go
