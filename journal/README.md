@@ -115,6 +115,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Storage: rows, history and its indexes](storage.md)
 - [History on disks of a fixed size](archived-indexes.md)
 - [What grows with a shard's age](cost-by-age.md)
+- [Three failures whose logs were lost](lost-failures.md)
 - [The history of a merged shard](history-predecessors.md)
 - [An unmounted share is an outage of the archive](unmounted-archive.md)
 - [Request IDs at any age](request-id-lookups.md)

@@ -42,4 +42,4 @@ With segments of 34 KiB and all files on a shared disk, until that had too littl
   p99 was 28 to 42 ms in its last seconds. The second fell further behind until it was stopped. Neither had a control, so the archive is not excluded as a cause. The run needs an idle machine.
 - **A run toward 200 million actions**, with all files in memory and an audit every few seconds, was stopped at 250,000 segments, about 175 million actions, when it took 20 GB. It has no measurement after its first step.
   One follower's history had stopped at segment 190,821, about four minutes earlier, with 8,804 receipts and no warning or error in its log. The other two went on, and grew to 3 GB each, of which 0.25 GB was history. Whether that process hung, crashed or was killed
-  is not known, because its log was deleted before anyone read its end. The benchmark does not notice a lost node while it ages the history.
+  is not known, because its log was deleted before anyone read its end. A repetition found [a panic](lost-failures.md), which is fixed.

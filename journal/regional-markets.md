@@ -84,7 +84,7 @@ The machine had a load average near 90 on 32 cores, so only the numbers of one r
 | 3 | 160.9 | 161.2 | no result |
 | 4 | 174.0 | 175.7 | 171.7 |
 
-The differences of -0.7% to +1.5% are within the noise. The run without a result ended with a dump of a node's goroutines, whose start was not kept, so its cause is unknown. Five later runs of such a binary ended normally.
+The differences of -0.7% to +1.5% are within the noise. The run without a result ended with a dump of a node's goroutines, whose start was not kept, so its cause is unknown. Five later runs of such a binary ended normally. It was probably [a panic in the history](lost-failures.md).
 
 ## Checks
 
