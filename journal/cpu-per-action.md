@@ -64,7 +64,13 @@ a flat profile needs many: these have 26,000 to 29,000. With one, the replay too
 | The same, both with huge pages for the code | 83.3; 82.9 | 82.0; 80.4 | -1.6%; -3.0% | -4%; -4% |
 | 240,000/s, rounds of 4 ms, a profile of an overloaded cluster | 77.4; 73.5 | 75.6; 72.2 | -2.3%; -1.8% | |
 
-A sixth pair, 90.1 against 78.3, had steal and is not counted. The committed profile is the sum of both. The tests build the binary without it, but `go test ./...` compiles the tests of `cmd/meridian` with it.
+A sixth pair, 90.1 against 78.3, had steal and is not counted. The committed profile is the sum of both, and was not timed by itself. A clean build on two cores of the busy guest took 298 s with it and 315 s without, or 371 and 331 s of CPU.
+The tests build the binary without it, but `go test ./...` compiles the tests of `cmd/meridian` with it.
+
+### Together
+
+Two clusters ran `peak --scale 0.25 --stored-scale 0 --rate 60000 --duration 12s` at the same time on the busy guest, twice, and the checker passed each. 1093685 took 79.5 and 84.6 µs, and 67764f58 with the profile
+74.6 and 77.5: 6% and 8% less. That includes the other changes between them, and the tails were 0.2 to 1.8 s. The two were not compared on the quiet guest, or on 12 nodes.
 
 ## Longer rounds
 
