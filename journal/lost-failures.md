@@ -30,8 +30,8 @@ Of 42 plain runs, one failed because a file of Go's build cache was deleted duri
 
 | Defect | Evidence | Change |
 |---|---|---|
-| Six messages that list the nodes that are down were read once | In 1 of 12 runs, a stall of 0.6 s made `nodes [4] are down` into `nodes [2 4] are down` | The command is repeated until the same text appears. A `finalize-upgrade` that succeeds still fails the test at once |
+| Six messages that list the nodes that are down were read once | In 1 of 12 runs, a stall of 0.6 s made `nodes [4] are down` into `nodes [2 4] are down` | The command is repeated until the same text appears, for at most 10 s. A `finalize-upgrade` that succeeds still fails the test at once |
 | After a start that had to fail, any repeated poll of the status reported that exit | Found by reading. With a first poll that is forced to miss, the test failed | `Node.AcknowledgeExit` |
 | A `FinalizeUpgrade` that timed out could commit after the paused node was resumed | Found by reading, and not reproduced | The test waits up to 15 s for that commit |
 
-Afterwards 35 of 35 runs passed, most with stalls of 0.2 to 1.6 s every 0.3 to 1.5 s. Which cause the lost failure had is unknown.
+Afterwards 35 of 35 runs passed, most with stalls of 0.2 to 1.6 s every 0.3 to 1.5 s. Those had a limit of 2 minutes instead of 10 s. Which cause the lost failure had is unknown.

@@ -20,6 +20,7 @@ import (
 
 const (
 	upgradeStepTimeout  = 2 * time.Minute
+	outputTimeout       = 10 * time.Second
 	lateCommitTimeout   = 15 * time.Second
 	progressAnswerCount = 500
 )
@@ -196,10 +197,11 @@ func (r *upgradeRun) waitForStatus(pattern string) {
 // waitForOutput repeats a command whose output depends on which nodes count as down. A stall of half a second makes any node that.
 func (r *upgradeRun) waitForOutput(pattern string, runCommand func() string) {
 	r.t.Helper()
-	expression, deadline := regexp.MustCompile(pattern), time.Now().Add(upgradeStepTimeout)
-	for output := runCommand(); !expression.MatchString(output); output = runCommand() {
+	// The timeout starts after the first run, in which the command may itself retry.
+	expression, output := regexp.MustCompile(pattern), runCommand()
+	for deadline := time.Now().Add(outputTimeout); !expression.MatchString(output); output = runCommand() {
 		if time.Now().After(deadline) {
-			r.t.Fatalf("the output does not match %q after %v:\n%s", pattern, upgradeStepTimeout, output)
+			r.t.Fatalf("the output does not match %q after %v:\n%s", pattern, outputTimeout, output)
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
