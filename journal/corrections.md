@@ -58,7 +58,26 @@ Each `apply` registers, and not only a ticket's first, because the other ticket'
 **Two gaps in the checker.** It skipped history pages with a `credential_id`, and did not check where a settlement's splits go. The first model of the filter was wrong: a listing shows the sender
 only to the actor and the related accounts, so a payment is not in its recipient's filtered page.
 
-**Open.** If two tickets share a craft, the first restores the faulty inputs of the second, whose trace cannot tell which craft a restoration is for.
+**Two tickets shared a craft.** The first restored the faulty inputs of the second as clean ones, and the second did not take them back.
+
+| Option | Result |
+|---|---|
+| The second charges the restored units back | Not built. Its trace cannot tell which craft a restoration is for, and both tickets would refund the same sales and fees. |
+| Refuse when another ticket has burned a craft's output | Not built. It misses a first ticket that has restored the inputs and not yet burned the outputs. |
+| **Trace the other ticket's registered selection, and compare the crafts** | Chosen. The second is refused before it registers. It costs one more reading of the feed for each other ticket, which was not measured. |
+
+If both have registered before the craft, a refusal would block both for ever, so that craft is deferred. A selection whose item list is stored as a hash is traced without the list, which can refuse too much.
+
+**Contracts were ignored.** A burn in a courier's package raised its contents version, so the delivery failed and the courier lost the collateral. An exchange's buyer got no refund, because the escrow sends the goods and
+the issuer gets the payment. A burned job contract left the owner's tools in the escrow.
+
+| Option | Result |
+|---|---|
+| Cancel the contract, as an order is | Not built. A courier's cancellation forfeits the collateral, and a job's loses the inputs, so each kind needs a reversal of its own. |
+| Divide a bundle's price by its units | Not built. It would price a ship like a unit of ore. |
+| **Defer the units, and list them** | Chosen. The feed has every contract that faulty units have entered, so it needs no flag for the escrow. An exchange of one item type for money is a sale. |
+
+**Open.** Units without a unit price are settled by hand, and a stack that has some defers its other faulty units. A direct trade of several stacks for money still counts as barter.
 
 ## Figures
 

@@ -21,8 +21,8 @@ import (
 
 const (
 	traceReportInterval = 5 * time.Second
-	// maxPrintedTypeCount bounds the table of a summary, since crafts can reach hundreds of item types.
-	maxPrintedTypeCount = 20
+	// maxPrintedRowCount bounds each table of a summary, since crafts can reach hundreds of item types.
+	maxPrintedRowCount = 20
 )
 
 func newCorrectionCommand() *cobra.Command {
@@ -186,11 +186,11 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 		balances := slices.Concat(
 			slices.DeleteFunc(slices.Clone(plan.Balances), func(b correction.Balance) bool { return b.Minted == "0" }),
 			slices.DeleteFunc(slices.Clone(plan.Balances), func(b correction.Balance) bool { return b.Minted != "0" }))
-		for _, b := range balances[:min(len(balances), maxPrintedTypeCount)] {
+		for _, b := range balances[:min(len(balances), maxPrintedRowCount)] {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", b.ItemType, b.Minted, b.Produced, b.InStacks, b.InBooks, b.Crafted, b.Consumed, b.Corrected, b.CorrectedElsewhere)
 		}
-		if len(balances) > maxPrintedTypeCount {
-			fmt.Fprintf(table, "A plan's file has %d further item types.\n", len(balances)-maxPrintedTypeCount)
+		if len(balances) > maxPrintedRowCount {
+			fmt.Fprintf(table, "A plan's file has %d further item types.\n", len(balances)-maxPrintedRowCount)
 		}
 		fmt.Fprintln(table)
 	}
@@ -206,6 +206,13 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 	}
 	if steps := slices.DeleteFunc(slices.Clone(plan.Steps), func(step correction.Step) bool { return len(step.ItemChargebacks) == 0 }); len(steps) > 0 {
 		fmt.Fprintf(table, "%d accounts owe inputs that an earlier plan has restored: see item_chargebacks in a plan's file.\n", len(steps))
+	}
+	if len(plan.Deferrals) > 0 {
+		fmt.Fprintf(table, "%d holdings are due and stay untouched: see deferrals in a plan's file.\nACCOUNT\tITEM TYPE\tITEM\tQUANTITY\tREASON\n", len(plan.Deferrals))
+		for _, deferral := range plan.Deferrals[:min(len(plan.Deferrals), maxPrintedRowCount)] {
+			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\n", deferral.Account, deferral.ItemType, deferral.ItemID, deferral.Quantity, deferral.Reason)
+		}
+		fmt.Fprintln(table)
 	}
 	fmt.Fprintf(table, "Changes are due to %d accounts.\n", len(plan.Steps))
 	return table.Flush()

@@ -260,7 +260,8 @@ func (a *applier) cancelOrders(ctx context.Context, tasks []*task) (isInBooks bo
 		planned[pending.account] = pending.planned
 	}
 	var requests []*meridianv1.Request
-	a.visitHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
+	a.propagateDeferrals()
+	a.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
 		if held.ItemID != 0 || planned[account].getAmount(changeKey{changeType: changeBurn, asset: itemType}) == 0 || a.isCompleted(account) {
 			return
 		}

@@ -32,8 +32,9 @@ func (a *applier) addBurns(ctx context.Context, b *transactionBuilder, pending *
 			items = append(items, page.Items...)
 		}
 	}
+	looseItems := omitUnopenedContents(items)
 	for _, chargeback := range step.ItemChargebacks {
-		parts = a.appendCleanUnits(parts, items, chargeback)
+		parts = a.appendCleanUnits(parts, looseItems, chargeback)
 	}
 	if len(parts) > maxOperationCount {
 		parts = parts[:maxOperationCount]
@@ -78,6 +79,16 @@ func (a *applier) selectFaultyUnits(pending *task, burn Burn) (parts []stackBurn
 		}
 	}
 	return parts
+}
+
+// omitUnopenedContents returns items without those in a container that is unchanged since it arrived, which may be a courier's package.
+func omitUnopenedContents(items []*meridianv1.Item) []*meridianv1.Item {
+	itemsByID := map[uint64]*meridianv1.Item{}
+	for _, item := range items {
+		itemsByID[item.Id] = item
+	}
+	// A change at any depth raises the contents version of every enclosing container, so the direct one decides.
+	return slices.DeleteFunc(slices.Clone(items), func(item *meridianv1.Item) bool { return itemsByID[item.ContainerId].GetContentsVersion() == 1 })
 }
 
 // appendCleanUnits appends as many units of chargeback as items has. It skips a stack in which parts leaves faulty units, because a

@@ -190,8 +190,12 @@ func (r *reversal) undoUnits(source *origin, quantity *big.Int) {
 
 // computeDueChanges returns the changes that complete the correction: all that it needs, minus what the ticket has applied.
 func (t *trace) computeDueChanges(ctx context.Context) (map[uint64]changes, error) {
+	if err := t.checkSharedCrafts(ctx); err != nil {
+		return nil, err
+	}
+	t.propagateDeferrals()
 	r := reversal{trace: t, undone: map[*origin]*big.Int{}, due: map[uint64]changes{}}
-	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
+	t.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
 		r.addChange(account, changeKey{changeType: changeBurn, asset: itemType}, big.NewInt(held.Quantity))
 		for _, faulty := range units.lots {
 			r.undoUnits(faulty.origin, big.NewInt(faulty.quantity))
@@ -204,7 +208,7 @@ func (t *trace) computeDueChanges(ctx context.Context) (map[uint64]changes, erro
 		}
 		if source.sale != nil {
 			r.reverseSale(source.sale, quantity)
-		} else {
+		} else if !source.isDeferredVendorSale() {
 			r.reverseCraft(source.craft, quantity)
 		}
 	}

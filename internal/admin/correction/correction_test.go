@@ -38,6 +38,16 @@ func TestCorrections(t *testing.T) {
 		"a consumed output charges restored inputs back":      checkConsumedOutputChargesInputsBack,
 		"a purchase from a vendor is refunded":                checkVendorPurchaseIsRefunded,
 		"a lowered holding spares its stack":                  checkLoweredHoldingIsSpared,
+		"a courier's package is deferred until its delivery":  checkPackageIsDeferred,
+		"a package that the courier has paid for is deferred": checkForfeitedPackageIsDeferred,
+		"an item chargeback skips a courier's package":        checkChargebackSkipsPackage,
+		"an open exchange is deferred, and then is a sale":    checkExchangeIsASale,
+		"an exchange of a reward for stacks is a sale":        checkRequestedStackIsASale,
+		"an exchange without a unit price is deferred":        checkBundleIsDeferred,
+		"a job is deferred until its delivery":                checkJobIsDeferred,
+		"the faulty outputs of a clean job are deferred":      checkCleanJobIsDeferred,
+		"a second ticket for one craft is refused":            checkSharedCraftIsRefused,
+		"a craft of two registered tickets is deferred":       checkLaterSharedCraftIsDeferred,
 	} {
 		index += 10
 		t.Run(name, func(t *testing.T) {

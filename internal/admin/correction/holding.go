@@ -11,6 +11,8 @@ type origin struct {
 	craft *craft
 	// correctedQuantity counts the units with this origin that the ticket's earlier corrections have burned.
 	correctedQuantity big.Int
+	// deferralReason, unless it is empty, says why no step may burn these units.
+	deferralReason string
 }
 
 // sale is a fill or a trade of quantity units, of which some were faulty.
@@ -30,6 +32,8 @@ type craft struct {
 	// outputQuantity is 0 if it minted only money, as a sale to a vendor does.
 	outputQuantity big.Int
 	position       position
+	// isShared is true if another ticket has faulty units in it too.
+	isShared bool
 }
 
 // input is what one effect has burned.

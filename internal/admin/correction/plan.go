@@ -28,6 +28,8 @@ type Plan struct {
 	// ConsumingKinds has the faulty units that each kind of transaction has consumed.
 	ConsumingKinds map[string]string `json:"consuming_kinds,omitempty"`
 	Steps          []Step            `json:"steps"`
+	// Deferrals is only a report. Apply ignores it.
+	Deferrals []Deferral `json:"deferrals,omitempty"`
 }
 
 // Balance accounts for the faulty units of one item type: Minted plus Produced is the sum of the other totals, which are in decimal.
@@ -136,10 +138,10 @@ type holderKey struct {
 	itemType uint32
 }
 
-// listHoldings returns the holdings of each account and item type, by item ID and order ID.
+// listHoldings returns the correctable holdings of each account and item type, by item ID and order ID.
 func (t *trace) listHoldings() map[holderKey][]Holding {
 	holdings := map[holderKey][]Holding{}
-	t.visitHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
+	t.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
 		holdings[holderKey{account, itemType}] = append(holdings[holderKey{account, itemType}], held)
 	})
 	for _, list := range holdings {
@@ -157,7 +159,7 @@ func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
 	}
 	plan := &Plan{
 		Ticket: string(t.ticket), Selection: t.selection, Timestamp: t.position.GetTimestamp(), MintCount: t.mintCount, TransactionCount: t.transactionCount,
-		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{},
+		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{}, Deferrals: t.listDeferrals(),
 	}
 	holdings := t.listHoldings()
 	for _, account := range slices.Sorted(maps.Keys(due)) {

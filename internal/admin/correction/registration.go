@@ -34,6 +34,9 @@ func (a *applier) registerSelection(ctx context.Context) error {
 		if err := a.catchUp(ctx, func(int64) {}); err != nil {
 			return err
 		}
+		if err := a.checkSharedCrafts(ctx); err != nil {
+			return err
+		}
 		registration := client.NewTransaction(client.Party{Account: command.ReservedAccount}, kindRegistration).SetMetadata(a.encodeMetadata(a.planTimestamp, false)).
 			RequireClaim(command.ReservedAccount, registrationCountKey, count).SetClaim(command.ReservedAccount, registrationCountKey, count+1)
 		if _, err = a.ledger.Call(ctx, registration.Request()); err == nil {
@@ -47,6 +50,9 @@ func (a *applier) registerSelection(ctx context.Context) error {
 // checkSelection checks the metadata of a registration or a correction. One ticket owns each faulty mint, and its selection only
 // grows. Otherwise what is due, the whole correction minus the ticket's earlier ones, would take something twice or give it back.
 func (t *trace) checkSelection(stored metadata) error {
+	if t.isAuxiliary {
+		return nil
+	}
 	selection, _ := json.Marshal(stored.Selection) // It was decoded from JSON.
 	if stored.Ticket == t.ticket && !t.selection.includes(&stored.Selection) {
 		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones", t.ticket, selection)

@@ -107,6 +107,17 @@ type trace struct {
 	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
 	burnedQuantities map[plannedStack]int64
 
+	// contractIDs has the open contract that each faulty stack is, or is in. contractItems has the stacks that have entered each.
+	contractIDs   map[uint64]uint64
+	contractItems map[uint64][]uint64
+
+	// conversions has the transactions that mint items and are crafts or burn faulty units, with nil for those that are no crafts.
+	conversions map[position]*origin
+	// otherTraces has a trace for each other ticket in the feed. Those are auxiliary: only their conversions are used.
+	otherTraces map[tickets.ID]*trace
+	// isRegistered is true if the feed shows that the ticket was applied with all of selection.
+	isAuxiliary, isRegistered bool
+
 	// quantities and attributes are caches of lookups. The feed keeps them up to date.
 	quantities map[uint64]int64
 	attributes map[uint64][]attributeChange
@@ -114,16 +125,21 @@ type trace struct {
 	transactionCount, mintCount int64
 }
 
+func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection) *trace {
+	return &trace{
+		ledger: ledger, ticket: ticket, selection: selection, mintOrigin: &origin{},
+		stacks: map[uint64]*stack{}, orders: map[uint64]*order{}, payables: map[payableKey][]*payable{}, flows: map[uint32]*flow{},
+		mintedMoney: map[walletKey]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
+		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
+		contractIDs: map[uint64]uint64{}, contractItems: map[uint64][]uint64{}, conversions: map[position]*origin{}, otherTraces: map[tickets.ID]*trace{},
+	}
+}
+
 func newTrace(ledger *client.Client, ticket string, selection Selection) (*trace, error) {
 	if err := tickets.CheckEncoding(ticket); err != nil {
 		return nil, err
 	}
-	t := &trace{
-		ledger: ledger, ticket: tickets.Fold(ticket), selection: selection, mintOrigin: &origin{},
-		stacks: map[uint64]*stack{}, orders: map[uint64]*order{}, payables: map[payableKey][]*payable{}, flows: map[uint32]*flow{},
-		mintedMoney: map[walletKey]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
-		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
-	}
+	t := newEmptyTrace(ledger, tickets.Fold(ticket), selection)
 	if length := len(t.encodeMetadata(math.MaxInt64, false)); length > command.MaxMetadataBytes {
 		return nil, fmt.Errorf("the ticket and the selection have %d bytes as JSON, and a transaction's metadata at most %d", length, command.MaxMetadataBytes)
 	} else if t.ticket == "" {
@@ -140,6 +156,7 @@ func (t *trace) catchUp(ctx context.Context, reportProgress func(timestamp int64
 			if err := t.applyRecord(ctx, record); err != nil {
 				return fmt.Errorf("trace transaction %d of timestamp %d: %w", record.TransactionId, record.Timestamp, err)
 			}
+			t.trackContracts(record)
 		}
 		t.position = batch.Position.CloneVT()
 		reportProgress(t.position.GetTimestamp())
@@ -152,9 +169,11 @@ func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionR
 	t.updateCaches(record)
 	edit := stackEdit{trace: t, record: record}
 	if stored, isCorrection := parseMetadata(record, kindCorrection); isCorrection {
+		t.recordTicket(stored, false)
 		return t.applyCorrection(ctx, &edit, stored)
 	}
 	if stored, isRegistration := parseMetadata(record, kindRegistration); isRegistration {
+		t.recordTicket(stored, true)
 		return t.checkSelection(stored)
 	}
 	edit.isSelected = t.selection.hasTransaction(record) && slices.ContainsFunc(record.Effects, t.selection.hasMint)
@@ -193,6 +212,10 @@ func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
 	}
 	if made != nil {
 		made.inputs = edit.inputs
+		edit.deferCleanJob()
+	}
+	if (made != nil || slices.ContainsFunc(edit.inputs, hasFaultyUnits)) && slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool { return effect.Type == itemMinted }) {
+		t.conversions[getPosition(edit.record)] = edit.craftOrigin
 	}
 	for _, effect := range edit.record.Effects {
 		t.countMint(edit, effect, made)
@@ -200,6 +223,8 @@ func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
 	t.applyTrade(edit.record)
 	return nil
 }
+
+func hasFaultyUnits(burned input) bool { return len(burned.lots) > 0 }
 
 // findCraft returns the craft that the transaction of edit is, or nil, and makes it the origin of the outputs. An output
 // can precede the inputs, so this needs a pass of its own.
@@ -212,7 +237,7 @@ func (t *trace) findCraft(ctx context.Context, edit *stackEdit) (*craft, error) 
 	if err := preview.applyEffects(ctx); err != nil {
 		return nil, err
 	}
-	edit.hasFaultyInput = slices.ContainsFunc(preview.inputs, func(burned input) bool { return len(burned.lots) > 0 })
+	edit.hasFaultyInput = slices.ContainsFunc(preview.inputs, hasFaultyUnits)
 	hasFaultyOutput := edit.isSelected && slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool {
 		return effect.Type == itemMinted && t.selection.hasMint(effect)
 	})
@@ -249,7 +274,7 @@ func (t *trace) countMint(edit *stackEdit, effect *meridianv1.Effect, made *craf
 	}
 }
 
-// applyTrade records a sale if record sends one stack, and its recipient pays the sender once. Any other exchange has no price.
+// applyTrade records a sale if record sends one stack, and its recipient pays the sender once, or if it accepts an item exchange.
 func (t *trace) applyTrade(record *meridianv1.TransactionRecord) {
 	var shipments, payments []*meridianv1.Effect
 	for _, effect := range record.Effects {
@@ -257,7 +282,10 @@ func (t *trace) applyTrade(record *meridianv1.TransactionRecord) {
 			shipments = append(shipments, effect)
 		}
 	}
-	if len(shipments) != 1 {
+	if record.Kind == kindExchangeAcceptance && len(shipments) > 0 {
+		t.applyExchange(record, shipments)
+		return
+	} else if len(shipments) != 1 {
 		return
 	}
 	shipment := shipments[0]
