@@ -16,7 +16,16 @@ At ad0d759 that run committed 66,000 to 69,000 a second, with waits of 16 s. It 
 | | Restart; reclaim in 3.1 s. Before it, each second's p99 was 34 to 112 ms | 3 | 178,000 | 31 | 926 | 110 | 43 |
 | | `peak --rate 180000 --nodes 6`, 12 s | 3 | 180,000 | 16 | 28 | 81 | 18 |
 
-The bots need 7.7 of their 8 cores, and in most runs the slowest calls wait mainly in them.
+The bots need 7.7 of their 8 cores, and in most runs the slowest calls wait mainly in them. **More cores for the bots were worse**, because the nodes then saturate (05ff30a2, with 39 to 59 s of steal):
+
+| Cores of bots, nodes | Run | Committed/s | p50, ms | Worst window, ms | Nodes, µs an action |
+|---|---|---|---|---|---|
+| 10, 22 | With the checker, which passed | 176,000 | 56 | 1,155 | 113 |
+| 10, 22 | With profiles instead | 152,000 | 1,499 | 13,042 | 129 |
+| 12, 20 | Restart; reclaim in 13.8 s | 152,000 | 541 | 7,700 | 124 |
+
+So nodes and bots together need about 28 of the 32 cores, which leaves no room for 50 ms. In two of these runs a node was called slow at the start, and lost its leaders. Dials were 9% of the bots' profile in one of them.
+Whether a node that is merely as busy as the others should send its clients away is open.
 
 ## A stall became a storm
 
