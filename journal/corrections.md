@@ -68,6 +68,9 @@ only to the actor and the related accounts, so a payment is not in its recipient
 
 If both have registered before the craft, a refusal would block both for ever, so that craft is deferred. A selection whose item list is stored as a hash is traced without the list, which can refuse too much.
 
+**A later ticket blocked an earlier one for ever.** The later trace starts after the earlier registration, so it is accepted. The earlier ticket, without an end, then overlapped it, and adding an end was refused as narrower.
+A correction can only have acted on mints that precede it, so the trace now ignores a stored end until it has seen a mint that only the new end excludes.
+
 **Contracts were ignored.** A burn in a courier's package raised its contents version, so the delivery failed and the courier lost the collateral. An exchange's buyer got no refund, because the escrow sends the goods and
 the issuer gets the payment. A burned job contract left the owner's tools in the escrow.
 

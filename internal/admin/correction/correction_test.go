@@ -45,6 +45,7 @@ func TestCorrections(t *testing.T) {
 		"an exchange of a reward for stacks is a sale":        checkRequestedStackIsASale,
 		"an exchange without a unit price is deferred":        checkBundleIsDeferred,
 		"a job is deferred until its delivery":                checkJobIsDeferred,
+		"an end that excludes no corrected mint can be added": checkEndCanBeAdded,
 		"the faulty outputs of a clean job are deferred":      checkCleanJobIsDeferred,
 		"a second ticket for one craft is refused":            checkSharedCraftIsRefused,
 		"a craft of two registered tickets is deferred":       checkLaterSharedCraftIsDeferred,

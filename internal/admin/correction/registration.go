@@ -54,10 +54,14 @@ func (t *trace) checkSelection(stored metadata) error {
 		return nil
 	}
 	selection, _ := json.Marshal(stored.Selection) // It was decoded from JSON.
+	if stored.Ticket == t.ticket && !t.hasMintAfterEnd {
+		// The stored selection has had no mint after this one's end so far, so its own end is irrelevant.
+		stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), t.selection.getEndTimestamp())
+	}
 	if stored.Ticket == t.ticket && !t.selection.includes(&stored.Selection) {
 		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones", t.ticket, selection)
 	} else if stored.Ticket != t.ticket && t.selection.mayOverlap(&stored.Selection) {
-		return fmt.Errorf("ticket %q was applied with the selection %s, which may have the same mints: use that ticket, or flags that exclude them", stored.Ticket, selection)
+		return fmt.Errorf("ticket %q was applied with the selection %s, which may have the same mints: use that ticket, or flags that exclude them, such as an --until at its start", stored.Ticket, selection)
 	}
 	return nil
 }

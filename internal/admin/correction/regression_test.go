@@ -115,3 +115,26 @@ func checkLoweredHoldingIsSpared(c *testCase) {
 		c.Fatalf("the account has %v, expected 6 units in item %d", items, spared.ItemID)
 	}
 }
+
+func checkEndCanBeAdded(c *testCase) {
+	reason := c.selection.Reasons[0]
+	mintBounty := func(account uint64, kind string, reason uint32) int64 {
+		return c.call(newTransaction(account, kind).SetReason(reason).MintMoney(account, 1, 100).Request()).Timestamp
+	}
+	mintTimestamp := mintBounty(c.first, "bounty", reason)
+	c.call(newTransaction(c.first, "gift").Pay(c.first, c.second, 1, 10_100).Request())
+	c.applyPlan(c.createOwnPlan())
+	later := Selection{StartTimestamp: mintBounty(c.third, "quest", 0), Kinds: []string{"quest"}}
+	c.applyPlan(c.createPlan("later-incident", later))
+	if _, err := CreatePlan(c.Context(), c.operator, c.Name(), c.selection, func(int64) {}); !strings.Contains(fmt.Sprint(err), "--until") {
+		c.Fatalf("error %v, expected a refusal that suggests --until", err)
+	}
+	c.mintFunds(500, c.first)
+	c.selection.EndTimestamp = later.StartTimestamp
+	c.applyCompletely()
+	c.expectState("0/400 0/20100 0/10000")
+	c.selection.EndTimestamp = mintTimestamp
+	if _, err := CreatePlan(c.Context(), c.operator, c.Name(), c.selection, func(int64) {}); !strings.Contains(fmt.Sprint(err), "or wider ones") {
+		c.Fatalf("error %v, expected the refusal of an end that excludes a corrected mint", err)
+	}
+}

@@ -60,9 +60,11 @@ func allows[Value comparable](filter []Value, value Value) bool {
 	return len(filter) == 0 || slices.Contains(filter, value)
 }
 
-func (s *Selection) hasTransaction(record *meridianv1.TransactionRecord) bool {
-	return (s.EndTimestamp == 0 || record.Timestamp < s.EndTimestamp) && allows(s.CredentialIDs, record.CredentialId) &&
-		allows(s.Locations, ID(record.Session.GetLocation())) && allows(s.Kinds, record.Kind) && allows(s.Reasons, record.Reason)
+// matchesTransaction reports whether record has a mint that meets every field but the timestamps.
+func (s *Selection) matchesTransaction(record *meridianv1.TransactionRecord) bool {
+	return allows(s.CredentialIDs, record.CredentialId) &&
+		allows(s.Locations, ID(record.Session.GetLocation())) && allows(s.Kinds, record.Kind) && allows(s.Reasons, record.Reason) &&
+		slices.ContainsFunc(record.Effects, s.hasMint)
 }
 
 func (s *Selection) hasItems() bool {

@@ -117,6 +117,8 @@ type trace struct {
 	otherTraces map[tickets.ID]*trace
 	// isRegistered is true if the feed shows that the ticket was applied with all of selection.
 	isAuxiliary, isRegistered bool
+	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.
+	hasMintAfterEnd bool
 
 	// quantities and attributes are caches of lookups. The feed keeps them up to date.
 	quantities map[uint64]int64
@@ -176,7 +178,10 @@ func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionR
 		t.recordTicket(stored, true)
 		return t.checkSelection(stored)
 	}
-	edit.isSelected = t.selection.hasTransaction(record) && slices.ContainsFunc(record.Effects, t.selection.hasMint)
+	if t.selection.matchesTransaction(record) {
+		edit.isSelected = record.Timestamp < t.selection.getEndTimestamp()
+		t.hasMintAfterEnd = t.hasMintAfterEnd || !edit.isSelected
+	}
 	switch {
 	case !edit.isSelected && !slices.ContainsFunc(record.Effects, t.isTraced):
 		return nil
