@@ -104,8 +104,13 @@ func TestBaseOfAnotherLeaderWritesNoHistoryAgain(t *testing.T) {
 	restoreLocation(t, location).assertHistoryLength(oldCount + 4*newCount)
 }
 
-// hideParts removes the parts of the deferred segments of replayed, but the first of each shard, which a node reads at its start.
+// hideParts is changeParts with a deletion.
 func hideParts(t *testing.T, replayed *backup.Backup, location string) (restoreParts func()) {
+	return changeParts(t, replayed, location, func(store archive.Store, name string, _ []byte) error { return store.DeleteObject(name) })
+}
+
+// changeParts calls change for the parts of the deferred segments of replayed, but the first of each shard, which a node reads at its start.
+func changeParts(t *testing.T, replayed *backup.Backup, location string, change func(store archive.Store, name string, content []byte) error) (restoreParts func()) {
 	store, err := archive.OpenStore(t.Context(), location)
 	requireNoError(t, err)
 	contentsByName := map[string][]byte{}
@@ -121,7 +126,7 @@ func hideParts(t *testing.T, replayed *backup.Backup, location string) (restoreP
 			requireNoError(t, err)
 			var content strings.Builder
 			if part := source.Parts[0]; contentsByName[part.Name] == nil {
-				requireNoError(t, errors.Join(store.ReadObject(part.Name, 0, part.SizeBytes, &content), store.DeleteObject(part.Name)))
+				requireNoError(t, errors.Join(store.ReadObject(part.Name, 0, part.SizeBytes, &content), change(store, part.Name, []byte(content.String()))))
 				contentsByName[part.Name] = []byte(content.String())
 			}
 		}
