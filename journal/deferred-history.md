@@ -60,6 +60,7 @@ so small a file gains nothing. Without an archive a day adds 8,600 segments, so 
 - An independent tester found two faults. The tail of an index was copied into its placeholder unverified, so one flipped bit there damaged all replicas for good, even after the object was repaired. The restore now verifies
   the parts that have the tail, at up to 32 MiB for each index, and takes an earlier base if one is damaged.
 - A segment that no index covered yet could be deferred. With the location unavailable, one repeat of its request then stopped the shard, and a restart did not open it. A base now marks those segments, and a restore always downloads them.
+  The first fix missed the 256 pages before the index's end, which an open also reads.
 
 ## A damage warning outlasts the repair (open)
 

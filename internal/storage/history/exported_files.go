@@ -15,7 +15,7 @@ type ExportedFile struct {
 	IsImmutable bool
 	// IsReplicated is true for a file that is equal on the replicas with the same segment size: a sealed segment or a receipt.
 	IsReplicated bool
-	// IsUnindexed is true for a segment with records that no run covers, from which Open rebuilds the memtable.
+	// IsUnindexed is true for a segment from which Open rebuilds the memtable: no run covers all its records, or getWindowPage precedes its end.
 	IsUnindexed bool
 	// ArchiveObject, if it is not empty, names an equal object of a redundant archive, which this process has stored or found.
 	// Digest is the SHA-256 digest of both.
@@ -38,7 +38,7 @@ func (l *Log) DescribeExport(encodedState []byte, outputDirectory string) (files
 		for _, file := range exported.listFiles(exported.counts) {
 			isOpenSegment := file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment
 			described := ExportedFile{Name: exported.directory.prefix + file.getName(), IsImmutable: !isOpenSegment, IsReplicated: !isOpenSegment && file.suffix != runSuffix}
-			described.IsUnindexed = file.suffix == segmentSuffix && file.number >= indexedAddress.getPageNumber()/exported.pagesPerSegment
+			described.IsUnindexed = file.suffix == segmentSuffix && file.number >= getWindowPage(indexedAddress)/exported.pagesPerSegment
 			if file.suffix == segmentSuffix && file.number < presentCount {
 				digest, err := exported.directory.readReceipt(file.number)
 				if err != nil {

@@ -59,7 +59,7 @@ func TestVerifyArchiveFindsDamageInEachNeededObject(t *testing.T) {
 
 func TestLogOpensWithoutReadingTheSegmentsThatAreDescribedAsIndexed(t *testing.T) {
 	s := newMergedShardSet(t, 600)
-	s.commitTransactions(100)
+	s.commitTransactions(8000)
 	exported := s.exportShard(s.shards[0])
 	files, err := s.shards[0].log.DescribeExport(exported.State, exported.Directory)
 	requireNoError(t, err)

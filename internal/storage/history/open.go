@@ -279,7 +279,7 @@ func (l *Log) rebuildMemtable(indexedAddress recordAddress) error {
 	reader := view.newPageReader(ioChunkBytes)
 	defer reader.release()
 	indexedPage := indexedAddress.getPageNumber()
-	windowPage := indexedPage - min(indexedPage, lateWindowPages)
+	windowPage := getWindowPage(indexedAddress)
 	firstPage := max(windowPage, min(indexedPage, l.getFirstLocalPage()))
 	for number := firstPage; number <= l.tail.pageNumber; number++ {
 		current, err := reader.readPage(number)
@@ -305,4 +305,9 @@ func (l *Log) rebuildMemtable(indexedAddress recordAddress) error {
 		}
 	}
 	return nil
+}
+
+// getWindowPage returns the first page that the rebuild of a memtable from indexedAddress on may read.
+func getWindowPage(indexedAddress recordAddress) uint64 {
+	return indexedAddress.getPageNumber() - min(indexedAddress.getPageNumber(), lateWindowPages)
 }

@@ -804,7 +804,7 @@
   original: "verification.nodeCount); err != nil {"
   mutated: "verification.nodeCount); false {"
 - name: drop-segment-without-read-back
-  test: TestOnlyVerifiedFilesOfARedundantArchiveAreDeleted
+  test: TestSegmentIsKeptUntilItsObjectIsVerified
   file: internal/storage/history/upload.go
   original: "err = l.archive.verifyObject(name, size, digest, throttle)"
   mutated: ""
