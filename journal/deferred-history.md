@@ -60,7 +60,7 @@ so small a file gains nothing. Without an archive a day adds 8,600 segments, so 
 - An independent tester found two faults. The tail of an index was copied into its placeholder unverified, so one flipped bit there damaged all replicas for good, even after the object was repaired. The restore now verifies
   the parts that have the tail, at up to 32 MiB for each index, and takes an earlier base if one is damaged.
 - A segment that no index covered yet could be deferred. With the location unavailable, one repeat of its request then stopped the shard, and a restart did not open it. A base now marks those segments, and a restore always downloads them.
-  The first fix missed the 256 pages before the index's end, which an open also reads.
+  The first fix missed the 256 pages before the index's end, which an open also reads. The second added those segments to `--download-history`, and a test then found fewer deferred than it had asked for. They now count toward it.
 
 ## A damage warning outlasts the repair (open)
 
@@ -68,4 +68,3 @@ A read of a placeholder returns the source's bytes unverified, so a damaged obje
 The fetch verifies the whole file, and completes once the object is repaired. A fix must attribute a failed checksum to the source, in queries and in the verification of exports: ignoring all damage during a fetch would hide that of the disk.
 `TestKnownIssueDamageWarningOutlastsARepairedDeferredSegment` shows it, and that a restart ends it.
 
-That test needs `--download-history=1MiB`. A replica that opens also reads the 256 pages before its unindexed records. With 16 or 256 KiB those were deferred, and the shards did not open while their objects were missing or damaged.

@@ -115,11 +115,12 @@ func (d *baseDownload) selectDeferredFiles() error {
 }
 
 // selectOldHistory returns the immutable, indexed history files among files, apart from about keptBytes of the newest.
+// The unindexed segments count toward keptBytes.
 func selectOldHistory(files []*meridianv1.BackupFile, keptBytes int64) (old []*meridianv1.BackupFile) {
 	// An index is about a fifth of its records, and its size grows with its age.
 	const runDivisor = 4
 	files = slices.DeleteFunc(slices.Clone(files), func(file *meridianv1.BackupFile) bool {
-		return len(file.Fingerprint) == 0 || file.IsUnindexed || !deferred.MayDefer(file.Path)
+		return len(file.Fingerprint) == 0 || !deferred.MayDefer(file.Path)
 	})
 	// The segments from before a merge have longer names.
 	slices.SortFunc(files, func(left, right *meridianv1.BackupFile) int {
@@ -131,7 +132,7 @@ func selectOldHistory(files []*meridianv1.BackupFile, keptBytes int64) (old []*m
 		if deferred.IsRun(file.Path) {
 			remainingBytes = &runBytes
 		}
-		if file.SizeBytes <= *remainingBytes {
+		if file.IsUnindexed || file.SizeBytes <= *remainingBytes {
 			*remainingBytes -= file.SizeBytes
 		} else {
 			old = append(old, file)

@@ -973,7 +973,6 @@
 - name: settlement-ignores-max-stack
   expected_violation: "fits no max_stack"
   target: ledger
-  test: TestBookDeliversNoStackAboveTheLimit
   file: internal/ledger/economy/delivery_stacks.go
   original: "if splitCount == 0 ||"
   mutated: "if splitCount <= 9 ||"
