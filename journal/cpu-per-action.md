@@ -141,3 +141,14 @@ These were only bounded, by the profile:
 | Reads encoded without messages; `list_orders` without a goroutine or messages | 1% each |
 | Decoding and compiling in one pass | 2%, for a second decoder of every request |
 | Fewer shards | A new cluster already has one for each node. The benchmark's 12 on three nodes are its rule |
+
+## On the quiet machine
+
+`peak --rate 240000 --stored-scale 0 --duration 20s --skip-verification`, alternating, with under 2 s of steal in each run. 6efee245 has these changes, the profile, and the [followers that yield](collections-and-followers.md).
+
+| build | committed/s | p50, ms | worst window, ms | CPU, µs | packets an action |
+|---|---|---|---|---|---|
+| 1093685 | 220,400; 239,800; 239,700 | 32; 15; 15 | 7,438; 88; 98 | 83; 79; 76 | 0.62; 0.53; 0.56 |
+| 6efee245 | 239,900; 240,100; 239,100 | 15; 14; 14 | 38; 36; 178 | 78; 75; 72 | 0.51; 0.51; 0.54 |
+
+Each pair differs by 5 to 6% of the CPU, but the ranges overlap, since the machine became faster from run to run. The new build's slow run was normal until its 15th second, as were earlier runs in which the shared disk slowed. Its disk was not examined.

@@ -44,3 +44,18 @@ stops, and 12 to 16 ms around the switch. No shard stalled for more than 30 ms, 
 | The version of the log as a lower bound | `TestLeaderWithStaleTopologyKeepsVersionOfLog` |
 | The versions of the handshake | `TestOutdatedBinaryIsToldAndRefused` |
 | The active version in the proposer | `TestRollingUpgradeKeepsEveryPromise`: the old binaries stop at the first new entry |
+
+## A real upgrade at the game's load
+
+The benchmark of 1093685 ran `peak --stored-scale 0` for 140 s on three nodes, with three `restart_nodes` faults: to 6efee245 at 6 s, back at 46 s, and forward again at 88 s. The machine was otherwise idle.
+
+| run | p99, ms | worst window, ms | seconds with a p99 above 50 ms | longest stall, ms | steal, s |
+|---|---|---|---|---|---|
+| 1 | 23 | 48 | 3, up to 140 ms | 16 | 57 |
+| 2 | 23 | 198 | 2, up to 229 ms | 40 | 3 |
+| 3 | 19 | 56 | 3, up to 89 ms | 54 | 6 |
+
+The checker passed each, on 19.4 million steps, with no unknown outcome and no lost session. **Only the first run met 50 ms.** The slow seconds were not traced.
+
+The schedule was too tight in two ways. A node took 7 to 26 s to become ready, longer with each round, so in every run one round began before the last node of the previous one was ready. And `finalize-upgrade`
+succeeded only once the load had ended, so the switch itself was not measured at this rate. Why readiness takes that long was not examined.
