@@ -35,3 +35,10 @@ Of 42 plain runs, one failed because a file of Go's build cache was deleted duri
 | A `FinalizeUpgrade` that timed out could commit after the paused node was resumed | Found by reading, and not reproduced | The test waits up to 15 s for that commit |
 
 Afterwards 35 of 35 runs passed, most with stalls of 0.2 to 1.6 s every 0.3 to 1.5 s. Those had a limit of 2 minutes instead of 10 s. Which cause the lost failure had is unknown.
+
+## The tests' limits were restored
+
+The rolling upgrade tests briefly polled their messages for 10 s, and waited 15 s for a late `FinalizeUpgrade`. A review found that weaker, since a status that is wrong for less than that passed, so they read once again.
+Only the acknowledgement of an expected exit remains. An injected stall of 0.6 s can thus fail them, as it did in 1 of 12 runs. Two conformance tests likewise have their request timeout of 2 s again, which a .NET driver's start exceeds on two overloaded cores.
+
+`TestRenewalsDoNotAbortLargeResponse` failed once under `-race` beside other stages. With six processes on each core, 32 of 576 cases failed, both at 1093685 and afterwards. The probable cause is a failover after 200 ms of the test node's silence. It is not fixed.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,20 +74,20 @@ func (r *upgradeRun) runMixedVersions(backupDirectory string) {
 	})
 	r.waitForProgress()
 	if r.hasNewVersion() {
-		r.waitForFinalizeRefusal("nodes [3 4] do not support")
-		r.waitForStatus(fmt.Sprintf(`at cluster version %d\.(?s:.*)\n2 .* ms +%d .*\n3 .* ms +%[1]d (?s:.*)nodes \[3 4\] do not support`, r.oldVersion.cluster, r.newVersion.cluster))
+		r.requireRefusal("nodes [3 4] do not support", r.newBinary, "finalize-upgrade")
+		r.requireStatus(fmt.Sprintf(`at cluster version %d\.(?s:.*)\n2 .* ms +%d .*\n3 .* ms +%[1]d (?s:.*)nodes \[3 4\] do not support`, r.oldVersion.cluster, r.newVersion.cluster))
 	}
 	r.requireEntryVersion(r.oldVersion)
 	r.requireOutput(r.newBinary, "backup", backupDirectory)
 }
 
 func (r *upgradeRun) refuseSwitchWithoutNode() {
-	r.waitForStatus("all nodes support cluster version")
+	r.requireStatus("all nodes support cluster version")
 	last := r.Nodes()[3]
 	requireNoError(r.t, last.Kill())
 	r.waitUntil(func(status *meridianv1.ClusterStatus) bool { return status.Available && !status.Nodes[3].Live })
-	r.waitForFinalizeRefusal("nodes [4] are down")
-	r.waitForStatus(fmt.Sprintf(`\n4 +active, DOWN .* - +%d `, r.newVersion.cluster))
+	r.requireRefusal("nodes [4] are down", r.newBinary, "finalize-upgrade")
+	r.requireStatus(fmt.Sprintf(`\n4 +active, DOWN .* - +%d `, r.newVersion.cluster))
 	r.restartNodes([]*localcluster.Node{last}, r.newBinary)
 }
 
@@ -108,7 +107,7 @@ func (r *upgradeRun) switchDuringFaults() {
 		}
 	}
 	r.traffic.world.waitForAnswers(r.t, progressAnswerCount)
-	r.waitForStatus(fmt.Sprintf(`at cluster version %d\.(?s:.*)the switch to cluster version %d waits for nodes`, r.oldVersion.cluster, r.newVersion.cluster))
+	r.requireStatus(fmt.Sprintf(`at cluster version %d\.(?s:.*)the switch to cluster version %d waits for nodes`, r.oldVersion.cluster, r.newVersion.cluster))
 	r.requireEntryVersion(r.oldVersion)
 
 	requireNoError(r.t, laggard.Restart())
@@ -132,13 +131,7 @@ func (r *upgradeRun) requireVersionWithPausedNode() *localcluster.Node {
 		if cancel(); err == nil {
 			r.t.Fatalf("the cluster switched while %s was paused", paused.Name)
 		}
-		// A call that has timed out may still commit, and a stalled node's status may lag.
-		deadline := time.Now().Add(lateCommitTimeout)
-		isRequired := func(status *meridianv1.ClusterStatus) bool { return status.RequiredVersion == r.newVersion.cluster }
-		isRefused := strings.Contains(err.Error(), "are down")
-		if isRequired(r.waitUntil(func(status *meridianv1.ClusterStatus) bool {
-			return isRequired(status) || isRefused || time.Now().After(deadline)
-		})) {
+		if r.waitUntil(func(*meridianv1.ClusterStatus) bool { return true }).RequiredVersion == r.newVersion.cluster {
 			return paused
 		}
 		requireNoError(r.t, paused.Resume())

@@ -20,8 +20,6 @@ import (
 
 const (
 	upgradeStepTimeout  = 2 * time.Minute
-	outputTimeout       = 10 * time.Second
-	lateCommitTimeout   = 15 * time.Second
 	progressAnswerCount = 500
 )
 
@@ -177,32 +175,9 @@ func (r *upgradeRun) requireRefusal(expectedError, binary string, arguments ...s
 	}
 }
 
-// waitForFinalizeRefusal fails at once if finalize-upgrade succeeds.
-func (r *upgradeRun) waitForFinalizeRefusal(expectedError string) {
+func (r *upgradeRun) requireStatus(pattern string) {
 	r.t.Helper()
-	r.waitForOutput(regexp.QuoteMeta(expectedError), func() string {
-		output, err := r.runBinary(r.newBinary, []string{"finalize-upgrade"})
-		if err == nil {
-			r.t.Fatalf("finalize-upgrade succeeded and printed %q, expected an error with %q", output, expectedError)
-		}
-		return output
-	})
-}
-
-func (r *upgradeRun) waitForStatus(pattern string) {
-	r.t.Helper()
-	r.waitForOutput(pattern, func() string { return r.requireOutput(r.oldBinary, "status") })
-}
-
-// waitForOutput repeats a command whose output depends on which nodes count as down. A stall of half a second makes any node that.
-func (r *upgradeRun) waitForOutput(pattern string, runCommand func() string) {
-	r.t.Helper()
-	// The timeout starts after the first run, in which the command may itself retry.
-	expression, output := regexp.MustCompile(pattern), runCommand()
-	for deadline := time.Now().Add(outputTimeout); !expression.MatchString(output); output = runCommand() {
-		if time.Now().After(deadline) {
-			r.t.Fatalf("the output does not match %q after %v:\n%s", pattern, outputTimeout, output)
-		}
-		time.Sleep(100 * time.Millisecond)
+	if output := r.requireOutput(r.oldBinary, "status"); !regexp.MustCompile(pattern).MatchString(output) {
+		r.t.Fatalf("the status does not match %q:\n%s", pattern, output)
 	}
 }

@@ -87,10 +87,7 @@ func TestRefusedRenewalStopsTheSessionAndLeavesItsCallsUnknown(t *testing.T) {
 	})
 }
 
-// openTimeoutMs is a request timeout that also limits the first connection, which includes the compilation of a .NET driver.
-const openTimeoutMs = 10_000
-
-// failOpen ends an open_session with an unknown outcome, and returns its request ID. The driver has the request timeout openTimeoutMs.
+// failOpen ends an open_session with an unknown outcome, and returns its request ID. The driver has a short request timeout.
 func (c *scriptedCluster) failOpen(d *driver) []byte {
 	opening, received := c.sendOpen(d, message{TimeoutMs: longTimeoutMs})
 	received.sendResponse(newLongRefusal(codeUnavailable))
@@ -103,7 +100,7 @@ func (c *scriptedCluster) failOpen(d *driver) []byte {
 func TestUnknownOpenIsRepeatedUnderItsIDUntilThatIsObsolete(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs}
-		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: openTimeoutMs})
+		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: 2000})
 		requestID := c.failOpen(d)
 		opening, repeated := c.sendOpen(d, command)
 		if !bytes.Equal(repeated.GetOpenSession().GetRequestId(), requestID) {
@@ -121,7 +118,7 @@ func TestUnknownOpenIsRepeatedUnderItsIDUntilThatIsObsolete(t *testing.T) {
 func TestPartialFenceResolvesAnUnknownOpenFirstAndNamesItsShards(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs, AcceptsPartialFence: true}
-		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: openTimeoutMs})
+		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: 2000})
 		expected := &meridianv1.ResolveRequest{Actor: scriptedSession.Location, RequestId: c.failOpen(d), WithSession: true}
 		opening, resolve := c.sendOpen(d, command)
 		if !resolve.GetResolveRequest().EqualVT(expected) {
