@@ -1,0 +1,18 @@
+# An audit failed across a merge and a split
+
+**Symptom.** Of 2,000 new seeds of the simulator, 7001696 had an audit that reported two items too many and unconserved totals. No data was wrong.
+
+**Cause.** The audit tallied the lower of two shards. Its call for the upper one then waited for three seconds, in which the two merged and were split again at the same slot. The replies covered every slot once,
+which was the only check. But supply counters belong to a shard and not to slots: the merge had added them up, and the split had left them in the lower shard. So the upper shard's earlier mints were in neither tally.
+
+I first suspected the rows that a new shard keeps for a second, which was wrong.
+
+| Option | Verdict |
+|---|---|
+| Repeat if a shard has left the node's slot map | Built first. That map is only a hint, and the seed still failed |
+| Repeat any failed audit once | Not built. It hides the cause, and misses wrong totals that happen to balance |
+| **Ask each shard for its ID again after all tallies, and repeat if one has changed** | Chosen. A merge always gives a new ID |
+
+**Cost.** One small query for each shard. The ID travels in a field that these two replies did not use, so no format changes. A leader of an earlier release sends none, and is not checked.
+
+**Test.** `TestAuditRepeatsItsCheckpointsAfterAMergeAndASplit`. The seed passes too, but the added queries change its schedule, so that shows little.
