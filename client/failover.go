@@ -16,7 +16,7 @@ const (
 	// The stagger is how long a dial runs before the next address is tried beside it. A paused node still accepts
 	// TCP connections, so only a timeout reveals it. A node is just as slow when thousands of clients reconnect, and
 	// each further handshake then slows them all. So the stagger doubles with each overlapping dial, and starts at
-	// outageDialStagger if another node has failed too (journal/sessions.md).
+	// outageDialStagger if another node has failed too (journal/design/sessions.md).
 	minDialStagger    = 250 * time.Millisecond
 	outageDialStagger = 2 * time.Second
 	minReconnectDelay = 20 * time.Millisecond
@@ -100,7 +100,16 @@ func (c *Client) tryNextNode(ctx context.Context, minLinkAge time.Duration) {
 		}
 		c.startProbe(ctx, append(c.book.listAfter(address), address), c.replaceRenewalLink)
 	} else if c.book.hasSeveral() {
-		c.startProbe(ctx, c.book.listAfter(address), c.replaceLink)
+		c.startProbe(ctx, c.book.listAfter(address), c.installProbedLink)
+	}
+}
+
+// installProbedLink makes next the home link, unless a large transfer has begun there during the dial.
+func (c *Client) installProbedLink(next *link) {
+	if c.shouldKeepHomeLink() {
+		c.replaceRenewalLink(next)
+	} else {
+		c.replaceLink(next)
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// ProtocolFramed is length-prefixed batches over TLS, the default.
 	ProtocolFramed Protocol = "framed"
 	// ProtocolGRPC is the Exchange stream of the public gRPC API. It costs more CPU for each batch
-	// (journal/client-protocol.md), so it is off by default. Use it behind a proxy that requires HTTP/2.
+	// (journal/design/client-protocol.md), so it is off by default. Use it behind a proxy that requires HTTP/2.
 	ProtocolGRPC Protocol = "grpc"
 )
 
@@ -27,13 +27,15 @@ type Options struct {
 	PreferredAddress string
 	Protocol         Protocol
 	// DisableRouting keeps the client to the configured addresses, and calls other than renewals to one connection. By default the client also uses the
-	// addresses that the nodes advertise: it follows the cluster's advice, and sends calls straight to the leaders. Set it if those are unreachable, as behind a load balancer.
+	// addresses that the nodes advertise: it follows the cluster's advice, and sends calls straight to the leaders. It saves connections,
+	// but adds a hop between nodes to most calls. Set it if those addresses are unreachable, as behind a load balancer (journal/design/client-steering.md).
 	DisableRouting bool
 	// ManualFlush makes Submit only queue requests, so that a Flush at the end of each game tick sends
-	// them in one write. Blocking calls, retries and renewals still flush.
+	// them in one write. Blocking calls, retries and renewals still flush. It is off by default, because a program that never
+	// calls Flush would leave its requests queued. Set it in a game loop (journal/design/client-protocol.md).
 	ManualFlush bool
 	// EventLoop, if set, serves a framed connection in place of the client's own two goroutines, and Flush then
-	// writes to the socket itself, if there is no Recorder. That saves CPU (journal/client-protocol.md), but one slow
+	// writes to the socket itself, if there is no Recorder. That saves CPU (journal/design/client-protocol.md), but one slow
 	// handler delays every client of the loop, so it is off by default. Use it in a process with hundreds of clients.
 	EventLoop *EventLoop
 	// RequestTimeout is how long a call is retried before its outcome is reported as unknown, unless the

@@ -23,7 +23,7 @@ const (
 var errNodeIsStopping = errors.New("the node is stopping")
 
 // relocation is the part of Client, under its mutex, that moves a working home link to a better node. The old link keeps the
-// calls that were sent on it, so none is interrupted. See journal/client-steering.md.
+// calls that were sent on it, so none is interrupted. See journal/design/client-steering.md.
 type relocation struct {
 	// timer starts the next attempt. It is nil if none is planned.
 	timer *time.Timer

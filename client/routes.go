@@ -33,7 +33,7 @@ const (
 // A call that reaches another node is forwarded, which costs one round trip. But forwarded calls share packets with
 // those of all other clients, and each part of a split batch needs packets of its own. So calls are routed only
 // while the round trip between the nodes is significant and no node reports that it is busy. Only a first attempt is routed: retries and session calls use the home link, whose
-// failover is therefore all that a call depends on. See journal/routing.md.
+// failover is therefore all that a call depends on. See journal/design/routing.md.
 type router struct {
 	isDisabled bool
 	// callCount counts the calls, up to minRoutedCallCount.

@@ -28,7 +28,7 @@ type SessionOptions struct {
 	Timeout time.Duration
 	// AcceptPartialFence lets OpenSession succeed while a shard is down, although the location's earlier sessions may
 	// still commit there. UnconfirmedShards names such shards. A checkout always fences its own account. It is off by default,
-	// because the old process could then still act (journal/session-fences.md).
+	// because the old process could then still act (journal/design/session-fences.md).
 	AcceptPartialFence bool
 	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, or a notification ends it. It runs
 	// before that handler and under the same rules. The instance must stop using the account's items.

@@ -16,7 +16,7 @@ import (
 // The standard library tells the scheduler about every system call in case it blocks. A write to a
 // socket never blocks, but takes long enough for the scheduler to wake its monitor thread and hand the
 // processor to another thread. The wrapper makes the same calls without telling it, and still waits in
-// the runtime's poller. journal/client-protocol.md has the gain.
+// the runtime's poller. journal/design/client-protocol.md has the gain.
 func WrapSocket(connection net.Conn) net.Conn {
 	tcp, isTCP := connection.(*net.TCPConn)
 	if !isTCP {

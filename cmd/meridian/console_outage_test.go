@@ -82,8 +82,12 @@ func (b browserTab) acceptCertificate(link string) {
 	if err := chromedp.Do(b.ctx, chromedp.Navigate(link)); err == nil || !strings.Contains(err.Error(), "ERR_CERT_AUTHORITY_INVALID") {
 		b.t.Fatalf("opening %s got %v, expected a certificate warning", link, err)
 	}
-	b.clickElement("Advanced")
-	b.runActions(chromedp.Click(chromedp.CSS("#proceed-link")))
+	// The warning shows its button before its script handles a click on it.
+	b.waitUntil(`(() => {
+		const isExpanded = document.querySelector('#proceed-link')?.checkVisibility() === true;
+		document.querySelector(isExpanded ? '#proceed-link' : '#details-button').click();
+		return isExpanded;
+	})()`, "^true$")
 }
 
 func TestConsoleMovesOnOnceTheBrowserAcceptsAnotherNode(t *testing.T) {

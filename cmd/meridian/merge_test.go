@@ -44,3 +44,20 @@ func TestMergeMovesReplicasAndExplainsItsRefusals(t *testing.T) {
 		t.Fatalf("the cancelled merge has returned %v", err)
 	}
 }
+
+func TestMergeToCountChoosesAgainAfterAConcurrentSplit(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, ShardCount: 2})
+	splitError := make(chan error, 1)
+	go func() { splitError <- cluster.RunCommand(t.Context(), "split", "--shard", "1") }()
+	// The split of the lower shard is then planned, and puts its child between the two.
+	_, err := cluster.WaitUntil(t.Context(), func(status *meridianv1.ClusterStatus) bool {
+		return strings.Contains(status.Shards[0].LastChange.GetDescription(), "split")
+	})
+	requireSuccess(t, err)
+	requireSuccess(t, cluster.RunCommand(t.Context(), "merge", "--to", "1"))
+	requireSuccess(t, <-splitError)
+	status, err := cluster.GetStatus(t.Context())
+	if requireSuccess(t, err); len(status.Shards) != 1 {
+		t.Fatalf("%d shards, expected 1", len(status.Shards))
+	}
+}

@@ -14,7 +14,7 @@ func addArchiveFlags(command *cobra.Command, config *archive.Config) {
 	config.LocalBytes, config.SegmentBytes = 4<<30, history.DefaultSegmentBytes
 	flags := command.Flags()
 	flags.StringVar(&config.Location, "archive", "", "directory, or S3 URL https://HOST/BUCKET[/PREFIX], that receives the sealed history; the same on all nodes")
-	flags.BoolVar(&config.IsRedundant, "archive-redundant", false, "declare that --archive never loses data, so that replicas delete their verified copies")
+	flags.BoolVar(&config.IsRedundant, "archive-redundant", false, "declare that --archive never loses data, so that replicas delete their verified copies; a directory also needs your file meridian-archive-redundant")
 	flags.Var(sizeFlag{&config.LocalBytes, 0, 1 << 60}, "archive-local-size", "newest sealed history that each replica keeps with --archive-redundant")
 	flags.Var(sizeFlag{&config.SegmentBytes, 4 << 10, 1 << 30}, "history-segment-size", "size of a new shard's history files and archive objects; the same on all nodes")
 }

@@ -50,7 +50,8 @@ type Options struct {
 	// Name identifies the import. An account can be imported once under each name.
 	Name string
 	// ResumesFirstRelease completes the accounts whose start the first release imported. Its records do not tell an
-	// interrupted import from a whole one of a shorter line, so such accounts are otherwise an error.
+	// interrupted import from a whole one of a shorter line, so such accounts are otherwise an error. Set it only to repeat
+	// such an import with the same input (journal/bugs/first-release-tickets-and-imports.md).
 	ResumesFirstRelease bool
 	Totals              *Totals
 }

@@ -130,7 +130,7 @@ func (n *Node) Restart() error {
 
 // buildNodeEnvironment returns the environment of a node's process. Nodes that share CPUs each get a
 // GOMAXPROCS of 1.25 times their share, so that one node's collector cannot occupy every CPU and a busier
-// node can still use idle ones (journal/performance.md). An inherited or configured value takes precedence.
+// node can still use idle ones (journal/measurements/performance.md). An inherited or configured value takes precedence.
 func (o *Options) buildNodeEnvironment() []string {
 	var defaults []string
 	if cpuCount := len(o.CPUs); cpuCount > 0 && o.NodeCount > 1 {

@@ -19,7 +19,7 @@ const (
 	// Latest is the newest version that this binary reads and writes. A new cluster starts at it.
 	Latest = released + syntheticCount
 	// Oldest is the oldest version that this binary writes. It reads the stored data of all earlier ones. Raising it needs a
-	// migration for clusters below it, whose nodes refuse to start: see journal/cluster-version.md.
+	// migration for clusters below it, whose nodes refuse to start: see journal/design/cluster-version.md.
 	Oldest = FirstRolling
 	// HasSynthetic is true in a build with the tag nextversion, whose Latest is a version that exists only to test upgrades.
 	// In a release, the compiler removes the code that depends on it.
@@ -49,7 +49,7 @@ var table = [released + 1]Formats{
 	3: {Protocol: 5, Entry: 4, Data: 1, Checkpoint: 3, Backup: 2, Base: 2}, // 6d71639
 	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3, Base: 3}, // 3ff4562
 	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3, Base: 3}, // 1093685
-	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3, Base: 4},
+	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3, Base: 4}, // 57a4dd7e
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

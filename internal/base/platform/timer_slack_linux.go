@@ -17,7 +17,7 @@ const timerSlack = 500 * time.Microsecond
 //
 // While a goroutine often blocks in a system call, as the log's writer does, the runtime's monitor thread sleeps
 // for only 20 µs at a time. Those wakeups were 3 to 6% of a node's CPU, and no CPU profile of Go shows them.
-// See journal/transport.md. A binary that was built with cgo needs CAP_SYS_NICE.
+// See journal/design/transport.md. A binary that was built with cgo needs CAP_SYS_NICE.
 func RaiseTimerSlack() error {
 	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0); errno == 0 {
 		return nil

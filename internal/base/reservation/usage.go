@@ -1,7 +1,7 @@
 // Package reservation divides a node's resources in a tree: class, credential, caller.
 //
 // Usage counts one class, and Limit is the rule by which it is shared. Class adds a mutex, a fair queue and the eviction of
-// stalled holders. No class borrows from another. journal/reservation-tree.md has the reasons.
+// stalled holders. No class borrows from another. journal/design/reservation-tree.md has the reasons.
 //
 // The package starts no goroutine and reads no clock of its own, so it runs in the simulator.
 package reservation

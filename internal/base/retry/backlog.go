@@ -9,6 +9,8 @@ import (
 const (
 	// minBacklogAge is the age of a call that no ordinary change of leader explains.
 	minBacklogAge = 1500 * time.Millisecond
+	// queueRetryDelay is the least retry_after_ms of a refusal by a node's queue, which holds seconds of work.
+	queueRetryDelay = 500 * time.Millisecond
 	// The calls in flight from the backlog are at most minBacklogWindow plus 1/backlogWindowDivisor of its peak size.
 	minBacklogWindow     = 16
 	backlogWindowDivisor = 16
@@ -27,7 +29,7 @@ type BacklogState struct {
 // IsInBacklog reports whether a call that awaits a retry does so in the backlog.
 func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endTime }
 
-// backlog holds the calls that an outage has delayed.
+// backlog holds the calls that an outage or a lasting overload has delayed.
 //
 // Such calls accumulate for the whole outage in every client. Retried together when it ends, they overload the
 // cluster, and new calls are refused with them. They are therefore sent as deferred requests, which a node serves from
@@ -92,16 +94,17 @@ func (s *Scheduler) EndAttempt(ended *BacklogState) {
 	}
 }
 
-// isDelayedByOutage includes an overload while the backlog lasts, so that the calls that it displaces keep their order too.
-func (b *backlog) isDelayedByOutage(delayed *Call, now time.Duration) bool {
+// shouldHold includes an old call that a node's queue has refused, which would otherwise compete with new ones at each attempt. While
+// the backlog lasts it includes any overload, so that the calls that the backlog displaces keep their order too.
+func (b *backlog) shouldHold(delayed *Call, now time.Duration) bool {
 	return delayed.LastCode == meridianv1.Code_CODE_NO_QUORUM ||
-		now-delayed.SubmitTime >= minBacklogAge && (delayed.LastCode != meridianv1.Code_CODE_OVERLOADED || !b.isEmpty())
+		now-delayed.SubmitTime >= minBacklogAge && (delayed.LastCode != meridianv1.Code_CODE_OVERLOADED || delayed.retryAfter >= queueRetryDelay || !b.isEmpty())
 }
 
 // AddToBacklog schedules the next attempt of delayed at retryTime, if that call belongs in the backlog.
 func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (isAdded bool) {
 	state := delayed.Backlog
-	if state.endTime == 0 && !delayed.IsSession && s.backlog.isDelayedByOutage(&delayed, now) {
+	if state.endTime == 0 && !delayed.IsSession && s.backlog.shouldHold(&delayed, now) {
 		state.endTime = now + time.Duration(maxBacklogWaitFraction*float64(delayed.Deadline-now))
 	}
 	if !state.IsInBacklog(retryTime) {

@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"bytes"
 	"container/heap"
 	"math"
 	"slices"
@@ -11,27 +12,34 @@ import (
 // The calls of an unavailable shard are always overdue, and would otherwise take every token.
 type retryQueue struct {
 	// groups has a heap for each group with an entry.
-	groups     []entryHeap
-	entryCount int
+	groups []entryHeap
+	// groupNumbers and firstTimes have the group and the earliest time of each heap, so that a search reads only adjacent memory.
+	groupNumbers []uint8
+	firstTimes   []time.Duration
+	entryCount   int
 }
 
 func (q *retryQueue) addEntry(added entry) {
-	index := slices.IndexFunc(q.groups, func(entries entryHeap) bool { return entries[0].group == added.group })
+	index := bytes.IndexByte(q.groupNumbers, added.group)
 	if index < 0 {
 		index, q.groups = len(q.groups), append(q.groups, nil)
+		q.groupNumbers, q.firstTimes = append(q.groupNumbers, added.group), append(q.firstTimes, Never)
 	}
 	heap.Push(&q.groups[index], added)
+	q.firstTimes[index] = min(q.firstTimes[index], added.time)
 	q.entryCount++
 }
 
 // findNextGroup returns the index of the heap whose first entry is next. The queue is not empty.
 func (q *retryQueue) findNextGroup(now time.Duration, isFailing *[math.MaxUint8 + 1]bool) (nextIndex int) {
 	nextTime, isNextPreferred := Never, false
-	for index, entries := range q.groups {
-		first := entries[0]
-		isPreferred := first.time <= now && !isFailing[first.group]
-		if isPreferred && !isNextPreferred || isPreferred == isNextPreferred && first.time < nextTime {
-			nextIndex, nextTime, isNextPreferred = index, first.time, isPreferred
+	for index, firstTime := range q.firstTimes {
+		if isNextPreferred && firstTime >= nextTime {
+			continue
+		}
+		isPreferred := firstTime <= now && !isFailing[q.groupNumbers[index]]
+		if isPreferred || !isNextPreferred && firstTime < nextTime {
+			nextIndex, nextTime, isNextPreferred = index, firstTime, isPreferred
 		}
 	}
 	return nextIndex
@@ -40,6 +48,9 @@ func (q *retryQueue) findNextGroup(now time.Duration, isFailing *[math.MaxUint8 
 func (q *retryQueue) removeFirstEntry(groupIndex int) {
 	if heap.Pop(&q.groups[groupIndex]); len(q.groups[groupIndex]) == 0 {
 		q.groups = slices.Delete(q.groups, groupIndex, groupIndex+1)
+		q.groupNumbers, q.firstTimes = slices.Delete(q.groupNumbers, groupIndex, groupIndex+1), slices.Delete(q.firstTimes, groupIndex, groupIndex+1)
+	} else {
+		q.firstTimes[groupIndex] = q.groups[groupIndex][0].time
 	}
 	q.entryCount--
 }

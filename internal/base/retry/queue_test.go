@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -38,5 +40,20 @@ func TestUnavailableShardDoesNotDelayTheRetriesOfOthers(t *testing.T) {
 				t.Errorf("last code %v: call %d of the healthy shard still waits", code, tag)
 			}
 		}
+	}
+}
+
+// BenchmarkRetryQueue removes and adds one entry of a backlog that has calls of every group.
+func BenchmarkRetryQueue(b *testing.B) {
+	var queue retryQueue
+	var isFailing [math.MaxUint8 + 1]bool
+	addEntry := func(index int) { queue.addEntry(entry{time: time.Duration(index), group: uint8(rand.Uint32())}) }
+	const entryCount = 100_000
+	for index := range entryCount {
+		addEntry(index)
+	}
+	for index := entryCount; b.Loop(); index++ {
+		queue.removeFirstEntry(queue.findNextGroup(time.Hour, &isFailing))
+		addEntry(index)
 	}
 }

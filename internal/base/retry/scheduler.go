@@ -27,6 +27,8 @@ type Call struct {
 	IsSession            bool
 	SubmitTime, Deadline time.Duration
 	Backlog              *BacklogState
+	// retryAfter is that of ScheduleRetry.
+	retryAfter time.Duration
 }
 
 // isRetryFree exempts session calls, and the first retries after a change of leader, from the budget.
@@ -87,6 +89,7 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 	if refused.LastCode != meridianv1.Code_CODE_UNAVAILABLE {
 		s.isFailing[refused.Group] = true
 	}
+	refused.retryAfter = retryAfter
 	delay := max(backoff, retryAfter)
 	retryTime = now + delay + s.options.DrawDuration(delay/2+1)
 	switch added := refused.makeEntry(retryTime); {

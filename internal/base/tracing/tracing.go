@@ -1,7 +1,7 @@
 // Package tracing times a sample of the actions at each stage between the caller and its reply.
 //
 // The sample is a function of the request ID, so all processes select the same actions and no frame or log entry carries
-// a flag. Each process records its own events, and a reader joins them by Key. See journal/stages.md.
+// a flag. Each process records its own events, and a reader joins them by Key. See journal/design/stages.md.
 package tracing
 
 import (

@@ -96,7 +96,7 @@ func (r *run) execute(ctx context.Context) (report *Report, err error) {
 	}()
 	r.world = workload.NewWorld(r.Workload)
 	if actionCount, _ := r.Workload.CountCalls(); r.workers.index == 0 {
-		r.stages.divisor, r.stages.traces = bot.ComputeTraceDivisor(actionCount), map[tracing.Key]*tracing.Trace{}
+		r.stages.divisor, r.stages.traces = bot.ComputeTraceDivisor(actionCount), map[tracing.Key]*locatedTrace{}
 	}
 	if r.directories, err = createDirectories(r.Options); err != nil {
 		return nil, err

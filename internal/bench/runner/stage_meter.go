@@ -22,7 +22,9 @@ const stageReadInterval = time.Second
 type stageMeter struct {
 	divisor tracing.Key
 	mutex   sync.Mutex
-	traces  map[tracing.Key]*tracing.Trace
+	traces  map[tracing.Key]*locatedTrace
+	// addresses has the nodes in the order of their sources, from firstNodeSource.
+	addresses []string
 	// readError is that of the last failed request to a node.
 	readError error
 }
@@ -37,10 +39,10 @@ func (m *stageMeter) setReadError(err error) {
 func (m *stageMeter) explainMissingReport() string {
 	var botCount, gatewayCount int
 	for _, trace := range m.traces {
-		if trace[tracing.StageResponse] != 0 {
+		if trace.Trace[tracing.StageResponse] != 0 {
 			botCount++
 		}
-		if trace[tracing.StageLinger] != 0 {
+		if trace.Trace[tracing.StageLinger] != 0 {
 			gatewayCount++
 		}
 	}
@@ -51,8 +53,8 @@ func (m *stageMeter) explainMissingReport() string {
 	return explanation
 }
 
-// addEvents adds encoded events from a clock that is clockOffset ahead of this machine's.
-func (m *stageMeter) addEvents(encoded []byte, clockOffset time.Duration) {
+// addEvents adds the encoded events of source, whose clock is clockOffset ahead of this machine's.
+func (m *stageMeter) addEvents(source eventSource, encoded []byte, clockOffset time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	tracing.VisitEvents(encoded, func(event tracing.Event) {
@@ -61,10 +63,10 @@ func (m *stageMeter) addEvents(encoded []byte, clockOffset time.Duration) {
 		}
 		trace := m.traces[event.Key]
 		if trace == nil {
-			trace = &tracing.Trace{}
+			trace = &locatedTrace{}
 			m.traces[event.Key] = trace
 		}
-		trace.AddEvent(event.Stage, event.Time-int64(clockOffset))
+		trace.addEvent(source, event.Stage, event.Time-int64(clockOffset))
 	})
 }
 
@@ -76,7 +78,7 @@ func (m *stageMeter) addBotEvents(processes []*botProcess) error {
 			return err
 		}
 		if process.fencedTime.Load() == 0 {
-			m.addEvents(encoded, 0)
+			m.addEvents(botSource, encoded, 0)
 		}
 	}
 	return nil
@@ -129,7 +131,8 @@ func (r *run) startStageMeter(ctx context.Context) (stop func(), err error) {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: statusTimeout}
 	pollContext, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
-	for _, address := range r.target.operator.Addresses {
+	r.stages.addresses = r.target.operator.Addresses
+	for index, address := range r.stages.addresses {
 		reader := &stageReader{client: httpClient, url: "https://" + address + tracing.Path, token: r.target.operator.Token, position: "0", roundTrip: math.MaxInt64}
 		readers.Go(func() {
 			const clockProbeCount = 8
@@ -140,7 +143,7 @@ func (r *run) startStageMeter(ctx context.Context) (stop func(), err error) {
 					readCount = clockProbeCount
 					r.stages.setReadError(err)
 				}
-				r.stages.addEvents(encoded, reader.clockOffset)
+				r.stages.addEvents(firstNodeSource+eventSource(index), encoded, reader.clockOffset)
 			}
 		})
 	}

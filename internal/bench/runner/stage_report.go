@@ -20,6 +20,8 @@ type StageReport struct {
 	// WorstSecond is Slowest for the samples of the second in which that is highest, which is WorstSecondIndex.
 	WorstSecond      StageMeans `json:"worst_second"`
 	WorstSecondIndex int        `json:"worst_second_index"`
+	// Nodes starts with the node that delayed the most of the slowest 1%.
+	Nodes []NodeLatency `json:"nodes"`
 }
 
 // StageMeans has the mean milliseconds of each stage by its name, and their sum as totalStageName.
@@ -27,13 +29,18 @@ type StageMeans map[string]float64
 
 const totalStageName = "total"
 
-func getLatency(trace *tracing.Trace) int64 {
-	return trace[tracing.StageResponse] - trace[tracing.StageStart]
+func getLatency(trace *locatedTrace) int64 {
+	return trace.Trace[tracing.StageResponse] - trace.Trace[tracing.StageStart]
+}
+
+// selectPercentiles returns the part of sorted between two percentiles. It is empty only if sorted is.
+func selectPercentiles(sorted []*locatedTrace, firstPercentile, lastPercentile int) []*locatedTrace {
+	return sorted[len(sorted)*firstPercentile/100 : (len(sorted)*lastPercentile+99)/100]
 }
 
 // computeStageMeans averages the part of sorted, which is not empty, between two percentiles.
-func computeStageMeans(sorted []*tracing.Trace, firstPercentile, lastPercentile int) StageMeans {
-	selected := sorted[len(sorted)*firstPercentile/100 : (len(sorted)*lastPercentile+99)/100]
+func computeStageMeans(sorted []*locatedTrace, firstPercentile, lastPercentile int) StageMeans {
+	selected := selectPercentiles(sorted, firstPercentile, lastPercentile)
 	var sums [tracing.StageCount]int64
 	var total int64
 	for _, trace := range selected {
@@ -52,20 +59,21 @@ func computeStageMeans(sorted []*tracing.Trace, firstPercentile, lastPercentile 
 
 // buildReport returns nil if no action of the run has a complete trace.
 func (m *stageMeter) buildReport(startTime time.Time) *StageReport {
-	var sorted []*tracing.Trace
+	var sorted []*locatedTrace
 	for _, trace := range m.traces {
-		if trace.IsComplete() && trace[tracing.StageStart] >= startTime.UnixNano() {
+		if trace.IsComplete() && trace.Trace[tracing.StageStart] >= startTime.UnixNano() {
 			sorted = append(sorted, trace)
 		}
 	}
 	if len(sorted) == 0 {
 		return nil
 	}
-	slices.SortFunc(sorted, func(left, right *tracing.Trace) int { return cmp.Compare(getLatency(left), getLatency(right)) })
+	slices.SortFunc(sorted, func(left, right *locatedTrace) int { return cmp.Compare(getLatency(left), getLatency(right)) })
 	report := &StageReport{SampleCount: len(sorted), Median: computeStageMeans(sorted, 45, 55), Slowest: computeStageMeans(sorted, 99, 100)}
-	seconds := map[int][]*tracing.Trace{}
+	report.Nodes = computeNodeLatencies(sorted, m.addresses)
+	seconds := map[int][]*locatedTrace{}
 	for _, trace := range sorted {
-		second := int(time.Duration(trace[tracing.StageStart]-startTime.UnixNano()) / time.Second)
+		second := int(time.Duration(trace.Trace[tracing.StageStart]-startTime.UnixNano()) / time.Second)
 		seconds[second] = append(seconds[second], trace)
 	}
 	for second, traces := range seconds {
@@ -87,4 +95,5 @@ func (r *StageReport) printRows(table io.Writer) {
 	}
 	printRow(totalStageName)
 	fmt.Fprintln(table)
+	printNodeLatencies(table, r.Nodes)
 }

@@ -4,7 +4,7 @@
 // Once a second it exchanges readings with a time server, which is the first node of the topology group that answers.
 // The server thereby has a sample of every system clock. It computes the median, and its replies distribute it.
 // If the clocks do not determine the time, a node has an interval that contains it: see estimate.
-// See journal/cluster-clock.md and journal/time-interval.md.
+// See journal/design/cluster-clock.md and journal/design/time-interval.md.
 package clusterclock
 
 import (
@@ -69,7 +69,7 @@ type Options struct {
 	Logger  *slog.Logger
 	// AcceptsSteps makes the time follow a step of any size without AcceptStep. It is for a development cluster, whose
 	// machine sleeps or whose clock a test sets. Elsewhere, wrong clocks would put the timestamps ahead for good
-	// (journal/time-interval.md).
+	// (journal/design/time-interval.md).
 	AcceptsSteps bool
 }
 

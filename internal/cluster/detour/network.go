@@ -28,7 +28,7 @@ const neighborCount = 8
 // Whatever may have lost frames, be it a change of path, a connection or a relay, is reported as a connection loss at both ends.
 //
 // A relay keeps no state and acknowledges nothing. It states a frame's source, which adds no trust: every node holds
-// the key that certifies nodes. journal/gray-failures.md has the alternatives.
+// the key that certifies nodes. journal/design/gray-failures.md has the alternatives.
 type Network struct {
 	// Fence, if set before the first frame, judges the ends of each frame that takes a detour.
 	Fence Fence

@@ -13,14 +13,16 @@ type report struct {
 	delays Delays
 	// stamp is the sender's time. echo is the last stamp that it received from the destination, or 0, and echoAge how long ago.
 	stamp, echo, echoAge time.Duration
+	// isBusy is the sender's Source.IsBusy. It and StealTime follow echoAge, where the frames of earlier releases end.
+	isBusy bool
 }
 
 func (r *report) append(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.state))
-	for _, value := range append(r.delays[:], r.stamp, r.echo, r.echoAge) {
+	for _, value := range append(r.delays[:StealTime:StealTime], r.stamp, r.echo, r.echoAge, r.delays[StealTime]) {
 		buffer = codec.AppendUint(buffer, uint64(value))
 	}
-	return buffer
+	return codec.AppendBool(buffer, r.isBusy)
 }
 
 func decodeReport(frame []byte) (decoded report, isValid bool) {
@@ -33,10 +35,14 @@ func decodeReport(frame []byte) (decoded report, isValid bool) {
 		return value
 	}
 	decoded.state = State(reader.Byte())
-	for signal := range decoded.delays {
+	for signal := range StealTime {
 		decoded.delays[signal] = min(readDuration(), maxHoldTime)
 	}
 	decoded.stamp, decoded.echo, decoded.echoAge = readDuration(), readDuration(), readDuration()
+	// An unknown StealTime must not look better than the receiver's.
+	if decoded.delays[StealTime] = maxHoldTime; reader.Len() > 0 {
+		decoded.delays[StealTime], decoded.isBusy = min(readDuration(), maxHoldTime), reader.Bool()
+	}
 	return decoded, reader.Err() == nil && decoded.state <= StateProbation
 }
 
@@ -69,11 +75,12 @@ func (p *peer) recordReport(received report, now, startTime time.Duration) {
 
 func (p *peer) hasReport(now time.Duration) bool { return now-p.receiveTime < reportTimeout }
 
-func (p *peer) getView(now time.Duration) peerView {
+// getView takes the Source.IsBusy of this node.
+func (p *peer) getView(now time.Duration, isBusy bool) peerView {
 	if !p.hasReport(now) {
 		return peerView{}
 	}
-	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays}
+	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays, areBothBusy: isBusy && p.report.isBusy}
 }
 
 // computeRoundTripDelay returns the RoundTripDelay of a node with these peers, or 0 without a recent sample.

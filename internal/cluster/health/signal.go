@@ -8,7 +8,7 @@ import (
 // Signal is one of the delays by which nodes are compared. The numbers are sent to other nodes.
 type Signal uint8
 
-// The signals. A stopped process raises all of them, so the first that is abnormal names the cause.
+// The signals. A stopped process raises most of them, so the first that is abnormal names the cause.
 const (
 	// SchedulingDelay is the longest time by which a timer was late.
 	SchedulingDelay Signal = 0
@@ -18,13 +18,16 @@ const (
 	ApplyDelay Signal = 2
 	// RoundTripDelay is the least time by which a round trip to a peer exceeded that link's baseline, so distance does not raise it.
 	RoundTripDelay Signal = 3
+	// StealTime is the time that the hypervisor takes from the machine's mean processor in one windowDuration. Unlike the delays, it
+	// remains when the node has shed its load.
+	StealTime Signal = 4
 	// SignalCount is the number of signals.
-	SignalCount = 4
+	SignalCount = 5
 )
 
 // String returns the name of the signal in messages.
 func (s Signal) String() string {
-	return [SignalCount]string{"scheduling delay", "sync time", "apply delay", "round trip delay"}[s]
+	return [SignalCount]string{"scheduling delay", "sync time", "apply delay", "round trip delay", "steal time"}[s]
 }
 
 // Delays holds a value for each Signal.

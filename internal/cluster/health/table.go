@@ -30,6 +30,10 @@ type Source interface {
 	ListApplyQueues() []platform.Queue
 	// IsCatchingUp reports whether the node replays what it missed. Its delays then say nothing of its machine.
 	IsCatchingUp() bool
+	// GetStealFraction returns the part of the machine's CPU time that its hypervisor has lately taken.
+	GetStealFraction() float64
+	// IsBusy reports whether the node's own work uses most of the CPU time that it can get.
+	IsBusy() bool
 }
 
 // Table holds the health of a node and of its peers, which are the nodes that share a shard with it. Its methods never
@@ -59,6 +63,7 @@ type Table struct {
 	// The remaining fields belong to queue.
 	source      Source
 	applyProbes queueProbes
+	isBusy      bool
 	// The window began at windowStartTime, and schedulingDelay is its value so far. The timer is due at probeTime.
 	windowStartTime, schedulingDelay, probeTime time.Duration
 }
@@ -182,8 +187,10 @@ func (t *Table) runProbe() {
 func (t *Table) finishWindow(duration, now time.Duration) {
 	delays := Delays{
 		SchedulingDelay: t.schedulingDelay, SyncTime: t.source.GetSyncTime(), ApplyDelay: t.applyProbes.measureMedianWait(t.source.ListApplyQueues()),
+		StealTime: time.Duration(t.source.GetStealFraction() * float64(windowDuration)),
 	}
 	previous := t.GetVerdict()
+	t.isBusy = t.source.IsBusy()
 	t.judgeWindow(duration, now, delays, t.source.IsCatchingUp())
 	if verdict := t.GetVerdict(); verdict.IsSlow() && !previous.IsSlow() {
 		t.options.Logger.Warn("this node is much slower than its peers, so its leaders and clients leave",
@@ -207,7 +214,7 @@ func (t *Table) judgeWindow(duration, now time.Duration, delays Delays, isExempt
 	}
 	views := make([]peerView, len(t.peers))
 	for index, p := range t.peers {
-		views[index] = p.getView(now)
+		views[index] = p.getView(now, t.isBusy)
 	}
 	t.judge.addWindow(duration, delays, views)
 }
@@ -216,7 +223,7 @@ func (t *Table) judgeWindow(duration, now time.Duration, delays Delays, isExempt
 func (t *Table) sendReports() {
 	t.mutex.Lock()
 	peers, frames := t.peers, make([][]byte, len(t.peers))
-	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime()}
+	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime(), isBusy: t.isBusy}
 	for index, p := range peers {
 		sent.echo, sent.echoAge = p.report.stamp, sent.stamp-p.receiveTime
 		frames[index] = sent.append(nil)

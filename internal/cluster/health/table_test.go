@@ -18,16 +18,20 @@ const (
 
 type testNode struct {
 	*environment.Node
-	table        *Table
-	syncTime     time.Duration
-	applyQueues  []platform.Queue
-	isCatchingUp bool
-	changeCount  int
+	table         *Table
+	syncTime      time.Duration
+	applyQueues   []platform.Queue
+	isCatchingUp  bool
+	isBusy        bool
+	stealFraction float64
+	changeCount   int
 }
 
 func (n *testNode) GetSyncTime() time.Duration        { return n.syncTime }
 func (n *testNode) ListApplyQueues() []platform.Queue { return n.applyQueues }
 func (n *testNode) IsCatchingUp() bool                { return n.isCatchingUp }
+func (n *testNode) IsBusy() bool                      { return n.isBusy }
+func (n *testNode) GetStealFraction() float64         { return n.stealFraction }
 
 type testCluster struct {
 	*environment.Environment
@@ -95,6 +99,13 @@ func TestEveryNodeLearnsOfSlowNodeAndOfItsReturn(t *testing.T) {
 		RoundTripDelay: func(c *testCluster) {
 			c.setVictimLinkDelay(20 * ms)
 			c.Schedule(faultDuration, func() { c.setVictimLinkDelay(0) })
+		},
+		StealTime: func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.stealFraction, node.isBusy = 0.1, true
+			}
+			c.victim.stealFraction = 0.35
+			c.Schedule(faultDuration, func() { c.victim.stealFraction = 0.1 })
 		},
 	}
 	for signal, injectFault := range faults {
@@ -194,8 +205,15 @@ func TestNoReportIsSentBeforeVersion5(t *testing.T) {
 func TestMalformedReportIsRefused(t *testing.T) {
 	valid := (&report{state: StateSlow, delays: Delays{1, 2, 3, 4}, stamp: time.Hour, echo: time.Minute, echoAge: time.Second}).append(nil)
 	frames := [][]byte{(&report{state: StateProbation + 1}).append(nil), (&report{echoAge: -1}).append(nil)}
+	// The frames of earlier releases lack the last two fields, which have one byte each here.
+	earlierLength := len(valid) - 2
 	for length := range valid {
-		frames = append(frames, valid[:length])
+		if length != earlierLength {
+			frames = append(frames, valid[:length])
+		}
+	}
+	if decoded, isValid := decodeReport(valid[:earlierLength]); !isValid || decoded.delays != (Delays{1, 2, 3, 4, maxHoldTime}) || decoded.echoAge != time.Second {
+		t.Errorf("the report of an earlier release is decoded as %+v, and isValid is %t", decoded, isValid)
 	}
 	for _, frame := range frames {
 		if decoded, isValid := decodeReport(frame); isValid {
@@ -204,5 +222,20 @@ func TestMalformedReportIsRefused(t *testing.T) {
 	}
 	if _, isValid := decodeReport(append(valid, 1)); !isValid {
 		t.Error("a report with a further field is refused")
+	}
+}
+
+func TestBusyNodeIsSlowOnlyBesidePeersWithSpareCapacity(t *testing.T) {
+	for _, test := range []struct{ isVictimBusy, arePeersBusy, isSlow bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		c := startTestCluster(t, 1, clusterversion.Latest)
+		for _, node := range c.nodes {
+			node.isBusy = test.arePeersBusy
+		}
+		c.victim.isBusy = test.isVictimBusy
+		c.RunFor(2 * time.Second)
+		c.victim.StallQueues("apply", 5*time.Second)
+		if c.RunFor(5 * time.Second); c.nodes[0].table.IsSlow(victimID) != test.isSlow {
+			t.Errorf("%+v: the verdict is %+v", test, c.victim.table.GetVerdict())
+		}
 	}
 }

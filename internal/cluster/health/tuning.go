@@ -2,7 +2,7 @@ package health
 
 import "time"
 
-// All times derive from windowDuration. journal/slow-nodes.md has the measurements behind the values.
+// All times derive from windowDuration. journal/design/slow-nodes.md and stable-verdicts.md have the measurements behind the values.
 const (
 	// windowDuration is the least time between two reports. Each window yields one sample of every Signal.
 	windowDuration = 100 * time.Millisecond
@@ -27,16 +27,19 @@ const (
 	holdFactor  = 4
 	maxHoldTime = holdFactor * holdFactor * holdFactor * minHoldTime
 	flapWindow  = 12 * minHoldTime
+	// If the delays recur during the hold, the fault is intermittent, and the hold becomes at least gapFactor times that normal interval.
+	gapFactor = 4
 
 	// baselineDriftDivisor divides the elapsed time to give the rise of a link's baseline. A lasting change of a route by 50 ms
 	// thus becomes the new distance within 9 minutes.
 	baselineDriftDivisor = 10_000
 )
 
-// A delay is abnormal if it is above outlierFactors times that of a peer, and exceeds it by minExcess. SyncTime is an average, so
-// it varies less than the others. ApplyDelay varies most, because followers apply in batches.
-var outlierFactors = [SignalCount]time.Duration{SchedulingDelay: 4, SyncTime: 3, ApplyDelay: 4, RoundTripDelay: 4}
+// A delay is abnormal if it is above outlierFactors times that of a peer, and exceeds it by minExcess. SyncTime and StealTime are
+// averages, so they vary less than the others. ApplyDelay varies most, because followers apply in batches.
+var outlierFactors = [SignalCount]time.Duration{SchedulingDelay: 4, SyncTime: 3, ApplyDelay: 4, RoundTripDelay: 4, StealTime: 3}
 
 var minExcess = Delays{
 	SchedulingDelay: windowDuration / 10, SyncTime: windowDuration * 3 / 20, ApplyDelay: windowDuration / 2, RoundTripDelay: windowDuration / 5,
+	StealTime: windowDuration / 5,
 }

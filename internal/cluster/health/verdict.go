@@ -41,6 +41,9 @@ type peerView struct {
 	hasReport bool
 	state     State
 	delays    Delays
+	// areBothBusy says that the peer and the judged node are near their capacity. A small difference in load then makes a large one in
+	// delay, and the peer would saturate under the other's work. No load explains StealTime, so that still counts.
+	areBothBusy bool
 }
 
 // isUsable reports whether the peer could take work from a slow node.
@@ -56,7 +59,7 @@ func hasUsableMajority(peers []peerView) bool {
 	return 2*usableCount > len(peers)
 }
 
-// findOutlier returns the first signal in which a strict majority of peers is usable and far better than own.
+// findOutlier returns the first signal in which a strict majority of peers is usable, could take more work, and is far better than own.
 // At most half of the nodes can therefore be outliers, and none if all are equally busy.
 func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
 	majorityCount := len(peers)/2 + 1
@@ -64,12 +67,12 @@ func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
 	for signal := range Signal(SignalCount) {
 		delays = delays[:0]
 		for _, peer := range peers {
-			if peer.isUsable() {
+			if peer.isUsable() && (!peer.areBothBusy || signal == StealTime) {
 				delays = append(delays, peer.delays[signal])
 			}
 		}
 		if len(delays) < majorityCount {
-			break
+			continue
 		}
 		slices.Sort(delays)
 		if peerDelay := delays[majorityCount-1]; own[signal] > max(outlierFactors[signal]*peerDelay, peerDelay+minExcess[signal]) {
@@ -111,6 +114,7 @@ func (j *judge) addWindow(duration time.Duration, own Delays, peers []peerView) 
 			j.startHold(outlier)
 		}
 	case isOutlier && j.evidence > slowEvidence/2:
+		j.holdTime = min(max(j.holdTime, gapFactor*j.normalTime), maxHoldTime)
 		j.verdict, j.normalTime = Verdict{State: StateSlow, Cause: outlier}, 0
 	default:
 		j.continueHold(weight, peers)

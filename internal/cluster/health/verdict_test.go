@@ -160,3 +160,22 @@ func TestEquallyBusyNodesGetNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldOutlastsTheIntervalsOfAnIntermittentFault(t *testing.T) {
+	var j judge
+	j.runUntil(true, slowDelays, fastPeers)
+	for _, interval := range []time.Duration{4 * time.Second, 12 * time.Second, 6 * time.Second} {
+		for elapsed := time.Duration(0); elapsed < interval+slowEvidence; elapsed += windowDuration {
+			own := Delays{}
+			if elapsed >= interval {
+				own = slowDelays
+			}
+			if j.addWindow(windowDuration, own, fastPeers); !j.verdict.IsSlow() {
+				t.Fatalf("the node returned %v into an interval of %v", elapsed, interval)
+			}
+		}
+	}
+	if elapsed := j.runUntil(false, Delays{}, fastPeers); elapsed < 48*time.Second || elapsed > 50*time.Second {
+		t.Errorf("the node returned after %v, expected four times the longest interval of 12 s", elapsed)
+	}
+}

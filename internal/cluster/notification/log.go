@@ -17,8 +17,8 @@ const (
 	retentionTime = time.Minute
 	// DefaultRetentionBytes bounds their size.
 	DefaultRetentionBytes = 4 << 20
-	// bodyGranularityBytes is the least difference between two size classes of log.bodies.
-	bodyGranularityBytes = 8
+	// bodyGranularityBytes is the least difference between two size classes of log.bodies. Few classes stay in the CPU cache.
+	bodyGranularityBytes = 64
 )
 
 // log holds the recent notifications of one replica.

@@ -3,7 +3,7 @@
 // Each replica keeps its shard's recent notifications in a Publisher. The Hub of each node that has subscribers keeps one
 // poll outstanding at each shard's leader. The leader selects by a cached filter of the node's locations, which has a fixed
 // size, so neither a poll nor its work grows with the number of subscriptions. A leader keeps nothing that a poll cannot
-// rebuild: one that is lost, or that reaches a new leader, is repeated. journal/notifications.md has the alternatives.
+// rebuild: one that is lost, or that reaches a new leader, is repeated. journal/design/notifications.md has the alternatives.
 package notification
 
 import (

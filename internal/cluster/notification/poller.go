@@ -15,7 +15,7 @@ import (
 
 const (
 	// pollInterval is the least time between two polls of one shard, in which its notifications accumulate. The polls that are
-	// due start together, and so share their wakeups and their packets. journal/notifications.md compares other values.
+	// due start together, and so share their wakeups and their packets. journal/design/notifications.md compares other values.
 	pollInterval = 25 * time.Millisecond
 	pollTimeout  = 2 * holdTime
 	// pollRetryDelay follows a poll that has failed, because the next may list all locations.

@@ -10,7 +10,7 @@ import (
 // A shard moves from a source to a target only if the target then has less load than the source had, by a margin. That is half
 // an idle shard, and the tolerance of the measured load, so a move under load has an expected gain.
 //
-//   - Either the target has spare cores and at least two shards fewer.
+//   - Either the target has at least two shards fewer, and spare cores unless it takes a leadership from a busy source.
 //   - Or the source is busy, the target can afford the move, and the shard has not changed recently.
 //
 // Both kinds lower the same loads, so neither undoes the other unless a load changes by more than the tolerance.
@@ -74,7 +74,7 @@ func (p *planner) moveBestShard(r role, source *node, followsLoad bool) (hasMove
 		rate, mayFollowLoad := r.getRate(g), followsLoad && !g.IsCoolingDown && r.isWorthMoving(g, source)
 		target := r.findTarget(g, source, getLoadLimit(r, source)-shardLoad-rate*p.minLoadFactor, func(n *node) bool {
 			return r.getLoad(n)+getWeight(rate, n) < getLoadLimit(r, source) &&
-				(hasFewerShards(r, n, source) && !n.isBusy(maxCountMoveUtilization) || mayFollowLoad && r.canAffordMove(source, n))
+				(hasFewerShards(r, n, source) && r.canEvenCounts(source, n) || mayFollowLoad && r.canAffordMove(source, n))
 		})
 		if target == nil {
 			continue
@@ -125,7 +125,7 @@ func (s *chainSearch) moveChain(origin *node) bool {
 	s.steps[origin] = chainStep{}
 	maxLoad := getLoadLimit(s, origin)
 	s.unvisited = slices.DeleteFunc(s.unvisited, func(n *node) bool {
-		return !n.IsHealthy || n.isBusy(maxCountMoveUtilization) || s.getLoad(n) >= maxLoad
+		return !n.IsHealthy || !s.canEvenCounts(origin, n) || s.getLoad(n) >= maxLoad
 	})
 	for queue := []*node{origin}; len(queue) > 0; queue = queue[1:] {
 		n, load := queue[0], s.getLoad(queue[0])
@@ -141,7 +141,7 @@ func (s *chainSearch) moveChain(origin *node) bool {
 		}
 		for _, g := range s.listMovableShards(n) {
 			if load-getWeight(s.getRate(g), n) < maxLoad && !s.isInChain(g, n) {
-				queue = append(queue, s.visitTargets(g, n, maxLoad)...)
+				queue = append(queue, s.visitTargets(g, origin, n, maxLoad)...)
 			}
 		}
 	}
@@ -158,10 +158,10 @@ func (s *chainSearch) isInChain(g *group, n *node) bool {
 	return false
 }
 
-// visitTargets visits and returns the unvisited nodes with spare cores and less than maxLoad that could take g from source.
-func (s *chainSearch) visitTargets(g *group, source *node, maxLoad float64) (targets []*node) {
+// visitTargets visits and returns the unvisited nodes with less than maxLoad that could take g from source, in a chain from origin.
+func (s *chainSearch) visitTargets(g *group, origin, source *node, maxLoad float64) (targets []*node) {
 	for _, n := range s.listTargets(g, s.unvisited) {
-		if s.getLoad(n) >= maxLoad || n.isBusy(maxCountMoveUtilization) || !s.canMove(g, source, n) {
+		if s.getLoad(n) >= maxLoad || !s.canEvenCounts(origin, n) || !s.canMove(g, source, n) {
 			continue
 		}
 		if _, isVisited := s.steps[n]; !isVisited {

@@ -398,3 +398,22 @@ func TestNodesWhoseOtherCoresAreUnavailableGetNoSplitAndNoCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderThatSendsASnapshotMovesOnlyForAFailure(t *testing.T) {
+	m := newModel(t, listRacks(3, 3), 2, 9, 3)
+	m.step, m.uniformRate = coolDownStepCount, 3000
+	m.addHotBooks(35_000)
+	m.describeCluster()
+	if len(Plan(m.Cluster)) == 0 {
+		t.Fatal("no leader leaves the busy node")
+	}
+	for _, g := range m.Groups {
+		g.Replicas[2].IsIncoming, g.Replicas[2].IsCurrent = true, false
+	}
+	if decisions := Plan(m.Cluster); len(decisions) > 0 {
+		t.Fatalf("decisions %+v during the copies, expected none", decisions)
+	}
+	if m.Nodes[0].IsHealthy = false; len(Plan(m.Cluster)) == 0 {
+		t.Fatal("no leader leaves the slow node")
+	}
+}

@@ -16,6 +16,8 @@ type role interface {
 	isWorthMoving(g *group, source *node) bool
 	// canAffordMove reports whether the move itself would delay calls less than the imbalance does.
 	canAffordMove(source, target *node) bool
+	// canEvenCounts reports whether target may take a shard in a move or a chain that lowers the count of origin.
+	canEvenCounts(origin, target *node) bool
 	// canMove reports whether target could take g from source.
 	canMove(g *group, source, target *node) bool
 	// listTargets returns the nodes of g for a leader, and otherwise candidates.
@@ -35,8 +37,12 @@ func (leaderRole) getLoad(n *node) float64  { return n.getLeaderLoad() }
 func (leaderRole) getRate(g *group) float64 { return g.Load.getLeaderRate() }
 func (leaderRole) isMoving() bool           { return false }
 
+// listMovableShards omits a shard whose copy is in progress, because a new leader starts the snapshot again.
 func (leaderRole) listMovableShards(source *node) []*group {
-	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return g.replicas[0].node != source || g.hasMoved || g.hasNewLeader })
+	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool {
+		return g.replicas[0].node != source || g.hasMoved || g.hasNewLeader ||
+			!g.IsDamaged && slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming && r.node.IsHealthy && !r.LacksSpace })
+	})
 }
 
 // isWorthMoving accepts an idle shard too: its calls wait for the busy node's cores.
@@ -45,6 +51,11 @@ func (leaderRole) isWorthMoving(_ *group, source *node) bool {
 }
 
 func (leaderRole) canAffordMove(_, _ *node) bool { return true }
+
+// canEvenCounts accepts a busy target for a busy origin, such as one that has taken over the leaders of slow peers.
+func (leaderRole) canEvenCounts(origin, target *node) bool {
+	return origin.isBusy(minLeaderMoveUtilization) || !target.isBusy(maxCountMoveUtilization)
+}
 
 func (leaderRole) canMove(g *group, source, target *node) bool {
 	return target != source && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
@@ -97,6 +108,10 @@ func (replicaRole) isWorthMoving(g *group, source *node) bool {
 // canAffordMove counts a core for each snapshot and the catch-up that follows it. The calls of a saturated source wait anyway.
 func (replicaRole) canAffordMove(source, target *node) bool {
 	return source.isBusy(minSaturatedUtilization) || target.hasIdleCores(target.incomingCount+1)
+}
+
+func (replicaRole) canEvenCounts(_, target *node) bool {
+	return !target.isBusy(maxCountMoveUtilization)
 }
 
 func (r replicaRole) canMove(g *group, source, target *node) bool {

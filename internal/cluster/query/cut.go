@@ -49,7 +49,10 @@ func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	err := repeatAfterMerges(func() (err error) {
 		builder.cut = Cut{Tally: tally.New()}
 		snapshots, err = s.queryEachShardOnce(ctx, s.getScanConcurrency(len(s.listShardSlots())), s.tallyCheckpoint, builder.addSnapshot)
-		return err
+		if err != nil {
+			return err
+		}
+		return s.verifyUnmerged(ctx, snapshots)
 	})
 	if err != nil {
 		return Cut{}, err
@@ -71,12 +74,36 @@ func (s *Service) tallyCheckpoint(ctx context.Context, slot command.Slot) (*shar
 	return s.queryShardWithRetries(ctx, to, shardRequest{operation: operationTallyRows}, rowScanTimeout)
 }
 
+// verifyUnmerged returns errShardsMerged if a shard has merged since its snapshot. A split may have restored the slots since,
+// but the supply counters of both shards are then in the lower one. See journal/bugs/audit-across-a-merge-and-a-split.md.
+func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(s.concurrency)
+	for _, snapshot := range snapshots {
+		group.Go(func() error {
+			to := target{slot: snapshot.slots.First, class: routing.ClassBulk}
+			present, err := s.queryShardWithRetries(ctx, to, shardRequest{operation: operationGetClock}, defaultCallTimeout)
+			if err == nil && present.next != nil && snapshot.next != nil && *present.next != *snapshot.next {
+				return errShardsMerged
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// identifyShard returns the shard's ID as a shardReply.next, which earlier releases omit and ignore. The shard of a
+// first slot keeps its ID at a split, and gets a new one at a merge.
+func (s *Source) identifyShard() *history.Position {
+	return &history.Position{TransactionID: uint64(s.Shard)}
+}
+
 // addSnapshot takes the tally out of reply.
 func (b *cutBuilder) addSnapshot(reply *shardReply) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	encoded := reply.tally
-	b.cut.Timestamp, *reply = max(b.cut.Timestamp, reply.clock), shardReply{slots: reply.slots, through: reply.through}
+	b.cut.Timestamp, *reply = max(b.cut.Timestamp, reply.clock), shardReply{slots: reply.slots, through: reply.through, next: reply.next}
 	return b.cut.Tally.AddEncoded(encoded)
 }
 
@@ -120,7 +147,7 @@ func (s *Source) tallyRows(reply *shardReply) error {
 	}
 	total := tally.New()
 	total.AddRows(s.Rows, s.Slots)
-	reply.through = s.ClosedTimestamp
+	reply.through, reply.next = s.ClosedTimestamp, s.identifyShard()
 	err := s.History.Scan(s.ClosedTimestamp, math.MaxInt64, makeRecordVisitor(s.Slots, func(record *meridianv1.TransactionRecord) {
 		total.AddRecord(record, tally.Backward)
 	}))

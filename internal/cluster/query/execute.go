@@ -87,6 +87,7 @@ func Execute(source Source, payload []byte) ([]byte, error) {
 func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	switch request.operation {
 	case operationGetClock:
+		reply.next = s.identifyShard()
 		if reply.lineage = s.Lineage; s.IsRestoring {
 			return errors.New("it has applied no entry since its restore")
 		}

@@ -119,13 +119,3 @@ func (s *Service) queryShardWithRetries(ctx context.Context, to target, request 
 		timeout = max(callTimeout, min(timeout, retryTimeout-time.Since(firstFailure)))
 	}
 }
-
-// waitFor returns after delay, or with an error when ctx ends.
-func waitFor(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -183,3 +183,36 @@ func TestFeedKeepsOneCursorForAMergedShard(t *testing.T) {
 	}
 	assertRecords(t, "the feed", records, readFeed(t, cluster, &meridianv1.FeedRequest{})[:len(records)])
 }
+
+// resplitCluster answers its first query without a barrier as a shard with the same slots and another ID.
+type resplitCluster struct {
+	*querytest.Cluster
+	t               *testing.T
+	hasAnswered     atomic.Bool
+	checkpointCount atomic.Int32
+}
+
+func (c *resplitCluster) Submit(calls []routing.Call) {
+	for _, call := range calls {
+		var decoded command.Command
+		if err := decoded.Decode(call.Payload); err != nil {
+			c.t.Error(err)
+		}
+		if decoded.Barrier == command.BarrierCheckpoint {
+			c.checkpointCount.Add(1)
+		}
+		if decoded.Barrier != command.BarrierNone || c.hasAnswered.Swap(true) {
+			c.Cluster.Submit([]routing.Call{call})
+			continue
+		}
+		source := query.Source{Shard: 99, Slots: command.SlotRange{Last: command.SlotCount - 1}}
+		mergedCluster{c.Cluster, c.t, source}.Submit([]routing.Call{call})
+	}
+}
+
+func TestAuditRepeatsItsCheckpointsAfterAMergeAndASplit(t *testing.T) {
+	cluster := &resplitCluster{Cluster: querytest.Start(t, 2), t: t}
+	if _, err := query.NewService(cluster, cluster.GetRuntime()).TallyCut(cluster.NewContext()); err != nil || cluster.checkpointCount.Load() != 4 {
+		t.Fatalf("TallyCut returned %v after %d checkpoints, expected no error after 4", err, cluster.checkpointCount.Load())
+	}
+}

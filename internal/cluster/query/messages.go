@@ -115,7 +115,7 @@ type shardReply struct {
 	through int64
 	// largeRecordBytes, if it is not 0, is the size of the entry at through + 1, which is above maxRecordBytes.
 	largeRecordBytes int
-	// next continues a list, if it is not nil.
+	// next continues a list, if it is not nil. For operationGetClock and operationTallyRows it is from Source.identifyShard.
 	next *history.Position
 	// nextEffectOffset is not 0 if the last entry is cut short.
 	nextEffectOffset int

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -40,7 +41,7 @@ type Service struct {
 
 // NewService returns a Service that reaches the shards through cluster.
 func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
-	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: waitFor}
+	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: monotonic.Sleep}
 }
 
 // NewSequentialService returns a Service for the simulator. Each of its queries calls cluster.Submit and

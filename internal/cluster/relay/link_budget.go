@@ -4,7 +4,7 @@ import "github.com/dovetailforge/meridian/internal/base/platform"
 
 // Every path but the best may need a new connection. When the whole cluster is slow, all paths time out, and the handshakes
 // of a thousand nodes with each other would keep it slow for good. A node therefore has a budget for such links: maxSpareLinkCount
-// at once, and one more in each spareLinkTickCount. See journal/connection-storm.md.
+// at once, and one more in each spareLinkTickCount. See journal/design/connection-storm.md.
 const (
 	maxSpareLinkCount  = 16
 	spareLinkTickCount = 25

@@ -26,9 +26,9 @@ type applier struct {
 	backlogBytes atomic.Int64
 	digests      digestExchange
 	commitTimes  commitTimes
-	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
-	held         heldEntries
-	isCatchingUp bool
+	// held, isUrgent and isCatchingUp, which describes the entries that were last posted, belong to the loop.
+	held                   heldEntries
+	isUrgent, isCatchingUp bool
 }
 
 // applyBatch is a run of committed entries.
@@ -90,6 +90,14 @@ func (a *applier) RequestCheckpoint() {
 	a.postToLoop(func() {
 		a.group.checkpoints.isRequested = true
 		a.group.startRequestedCheckpoint()
+	})
+}
+
+// SetUrgent implements Group.
+func (a *applier) SetUrgent(isUrgent bool) {
+	a.postToLoop(func() {
+		a.isUrgent = isUrgent
+		a.group.postHeldEntriesIfUrgent()
 	})
 }
 

@@ -156,3 +156,23 @@ func TestChildWithADamagedLeaderCommitsOnceTheOthersAdoptTheCheckpoint(t *testin
 	})
 	c.waitForChildValues(c.nodes...)
 }
+
+func TestChildElectsItsFirstVoterAsSoonAsASecondHasOpened(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newTestCluster(t, seed, 3, 3)
+		c.applySplit(c.nodes[0])
+		// The first voter has campaigned several times, and its next attempt is at least a heartbeat interval away.
+		c.RunFor(100 * time.Millisecond)
+		election := &c.nodes[0].host.groupsByID[childGroup].election
+		attemptCount := election.attemptCount
+		c.waitUntil("the first voter campaigns again", func() bool { return election.attemptCount > attemptCount })
+		c.RunFor(2 * time.Millisecond)
+		attemptCount = election.attemptCount
+		c.applySplit(c.nodes[1])
+		child := c.nodes[0].host.groupsByID[childGroup]
+		c.waitUntil("the first voter leads or campaigns again", func() bool { return child.isLeader() || election.attemptCount > attemptCount })
+		if !child.isLeader() {
+			t.Errorf("seed %d: the first voter had to repeat its pre-vote request", seed)
+		}
+	}
+}

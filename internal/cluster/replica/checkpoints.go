@@ -194,8 +194,9 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 	getSegmentWithinLimit := func(index uint64, limitBytes int64) uint64 {
 		return max(g.getSegmentAfter(index), lastSegment-min(lastSegment, uint64(limitBytes/tuning.SegmentBytes)))
 	}
-	if g.phase.hasLostMachine() {
-		// It may have been the leader, with the higher limit. releaseSkippedEntries advances its checkpoint.
+	if g.phase.hasLostMachine() || g.damage != nil && !g.isLeader() {
+		// It waits for a snapshot, and may have been the leader, with the higher limit. Without a machine, releaseSkippedEntries
+		// advances its checkpoint.
 		return getSegmentWithinLimit(g.replicatedIndex, 4*tuning.MaxLogBytes)
 	}
 	if !g.isLeader() {
@@ -224,8 +225,13 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 func (g *group) updateReplicatedIndex() {
 	g.replicatedIndex = g.hardState.commit
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !g.getMember(ID(id)).isMissing {
+		m := g.getMember(ID(id))
+		if !m.isMissing {
 			g.replicatedIndex = min(g.replicatedIndex, progress.Match)
+		}
+		// A damaged member goes on logging during the export, and can install the snapshot only while its log continues from it.
+		if m.upload != nil && m.upload.transferID != 0 {
+			g.replicatedIndex = min(g.replicatedIndex, m.upload.startIndex)
 		}
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// CommitTimer is the part of the host's Group that tracing uses.
+// CommitTimer is the part of the host's Group that times a leader's entries.
 type CommitTimer interface {
 	// GetCommitTimes returns the MonotonicTime at which a recent entry became durable in this leader's log, and at which it was
 	// dispatched to the apply queue. For an older entry, the times are those of a later one.

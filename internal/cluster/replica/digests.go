@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
@@ -127,22 +126,6 @@ func (e *digestExchange) findReported(index uint64) Digest {
 	return e.reported.find(index)
 }
 
-// memberDigests is the leader's record of one member, itself included.
-type memberDigests struct {
-	reported digestList
-	// mismatchIndex is the index of the last comparison with the leader if that showed a difference, and otherwise 0.
-	mismatchIndex uint64
-}
-
-// digestTally is the leader's result of the comparisons.
-type digestTally struct {
-	DigestStatus
-	// undisputedTime is the last tick at which IsDisputed was false, or the first one.
-	undisputedTime time.Duration
-	// reportedReplicas has those that dispute the leader, once IsDisputed has lasted for disputeReportDelay.
-	reportedReplicas []ID
-}
-
 // sendDigests passes the machine's new digests to leader.
 func (g *group) sendDigests(leader ID) {
 	if g.phase != phaseRunning {
@@ -182,82 +165,28 @@ func (g *group) tickDigests() {
 	tally.HasWitness = slices.ContainsFunc(g.members, func(m *member) bool {
 		return m.id != g.replica && g.configuration.hasVoter(m.id) && m.isActive() && m.appliedIndex >= max(1, g.log.base.index)
 	})
-	g.updateDispute(tally)
-	a.digests.setStatus(tally.DigestStatus)
-}
-
-func (g *group) updateDispute(tally *digestTally) {
-	var disputing []ID
-	for _, m := range g.members {
-		if m.damageLevel == damageFailed || m.isMissing {
-			// The state that the digests describe is lost.
-			m.digests = memberDigests{}
-		} else if m.digests.mismatchIndex > tally.ConfirmedIndex {
-			disputing = append(disputing, m.id)
-		}
-	}
-	if tally.IsDisputed = disputing != nil; !tally.IsDisputed || tally.undisputedTime == 0 {
-		tally.undisputedTime, tally.reportedReplicas = g.host.now, nil
-	} else if g.host.now-tally.undisputedTime >= disputeReportDelay && !slices.Equal(disputing, tally.reportedReplicas) {
-		tally.reportedReplicas = disputing
+	if tally.updateDispute(g.members, g.host.now) {
 		g.logger.Error("the replicas have different digests, and none has a majority; nothing is rebuilt",
-			"members", fmt.Sprint(disputing), "confirmed_index", tally.ConfirmedIndex)
+			"members", fmt.Sprint(tally.reportedReplicas), "confirmed_index", tally.ConfirmedIndex)
 	}
+	a.digests.setStatus(tally.DigestStatus)
 }
 
 // tallyDigest compares the digests at the index of one that the replica source has reported.
 func (g *group) tallyDigest(source ID, digest Digest) {
-	sender, self, tally := g.getMember(source), g.getMember(g.replica), &g.leading.digests
+	sender, self := g.getMember(source), g.getMember(g.replica)
 	if !g.isLeader() || g.phase != phaseRunning || sender == nil || self == nil {
 		return
 	}
-	if sender.digests.reported.add(digest); digest.Value == 0 {
-		tally.MissingIndex, sender.digests.mismatchIndex = max(tally.MissingIndex, digest.Index), 0
-		return
-	}
-	own, majorityValue := self.digests.reported.find(digest.Index), g.findMajorityValue(digest.Index)
-	if own.Value != 0 && own.Value == majorityValue {
-		tally.ConfirmedIndex = max(tally.ConfirmedIndex, digest.Index)
-	}
-	for _, m := range g.members {
-		reported := m.digests.reported.find(digest.Index)
-		if m != self && reported.Value != 0 && own.Value != 0 {
-			g.compareWithLeader(m, reported, own)
-		}
-		if m != self && g.isOutvoted(reported, majorityValue) {
-			g.sendMessage(message{kind: messageOutvoted, to: m.id, term: g.hardState.term, entry: entryID{index: digest.Index}, number: majorityValue})
+	majorityValue, outvoted := g.leading.digests.addDigest(digest, sender, self, g.members, g.configuration)
+	for _, id := range outvoted {
+		if id != g.replica {
+			g.sendMessage(message{kind: messageOutvoted, to: id, term: g.hardState.term, entry: entryID{index: digest.Index}, number: majorityValue})
 		}
 	}
-	if g.isOutvoted(own, majorityValue) {
+	if slices.Contains(outvoted, g.replica) {
 		g.acceptVerdict(digest.Index, majorityValue)
 	}
-}
-
-func (g *group) compareWithLeader(m *member, reported, own Digest) {
-	switch m.digests.mismatchIndex = 0; {
-	case reported.Value == own.Value && g.configuration.hasVoter(m.id):
-		g.leading.digests.MatchedIndex = max(g.leading.digests.MatchedIndex, own.Index)
-	case reported.Value != own.Value && reported.Build == own.Build:
-		m.digests.mismatchIndex = own.Index
-	}
-}
-
-// findMajorityValue returns the digest that a quorum has at index, or 0.
-func (g *group) findMajorityValue(index uint64) uint64 {
-	for _, m := range g.members {
-		value := m.digests.reported.find(index).Value
-		if value != 0 && g.configuration.hasQuorum(func(id ID) bool { return g.getMember(id).digests.reported.find(index).Value == value }) {
-			return value
-		}
-	}
-	return 0
-}
-
-// isOutvoted reports whether a replica of the same build as reported has majorityValue in its place.
-func (g *group) isOutvoted(reported Digest, majorityValue uint64) bool {
-	return reported.Value != 0 && majorityValue != 0 && reported.Value != majorityValue && slices.ContainsFunc(g.members, func(m *member) bool {
-		return m.digests.reported.find(reported.Index) == Digest{reported.Index, majorityValue, reported.Build}
-	})
 }
 
 // acceptVerdict closes the machine if it had another digest than majorityValue at index. The verdict may be about an earlier machine.

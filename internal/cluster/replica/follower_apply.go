@@ -12,7 +12,7 @@ import (
 //
 // Go has no priorities, so a call waits at each of its hand-overs between goroutines once every processor is taken. A
 // garbage collection takes a quarter of them. The followers give those up until it has ended, and then catch up on
-// only Tuning.MaxApplyingCount, or that would be the next stall. See journal/collections-and-followers.md.
+// only Tuning.MaxApplyingCount, or that would be the next stall. See journal/design/collections-and-followers.md.
 //
 // A node that returns from an outage leads no shard and has a backlog in every group. It works off only
 // Tuning.CatchUpCount of those at a time, which leaves cores for its clients. After an outage of all nodes it
@@ -23,7 +23,7 @@ const (
 	// maxYieldTime bounds the wait for a processor, and so what a follower must execute before it can lead.
 	maxYieldTime = 250 * time.Millisecond
 	// A follower whose batches follow each other without a gap waits streamDelay longer. That amortizes the loading of the
-	// machine's code and tables into a core's cache. A longer wait gains nothing more: see journal/follower-batches.md.
+	// machine's code and tables into a core's cache. A longer wait gains nothing more: see journal/design/follower-batches.md.
 	streamDelay = 15 * time.Millisecond
 	// batchBytes is the size at which a batch is full. A follower that holds that much is catching up.
 	batchBytes = 1 << 20
@@ -69,9 +69,10 @@ func (a *applier) postHeldBatches(count int) {
 
 func (a *applier) isApplying() bool { return a.backlogBytes.Load() > a.held.totalBytes }
 
-// postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to and is not catching up.
+// postHeldEntriesIfUrgent does not let entries wait on a replica that leads. Nor do they on one that may be about to or is
+// urgent, unless it is catching up.
 func (g *group) postHeldEntriesIfUrgent() {
-	if g.phase.hasMachine() && (g.isLeader() || g.election.isLeaderLost && g.applier.held.totalBytes < batchBytes) {
+	if g.phase.hasMachine() && (g.isLeader() || (g.election.isLeaderLost || g.applier.isUrgent) && g.applier.held.totalBytes < batchBytes) {
 		g.applier.postHeldEntries()
 	}
 }

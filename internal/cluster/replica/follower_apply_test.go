@@ -75,3 +75,20 @@ func TestOnlyAFollowerUnderLoadWaitsLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentFollowerDoesNotYieldToACollection(t *testing.T) {
+	c := newEmptyTestCluster(t, 1, 3)
+	c.bootstrapGroup(testGroup, c.nodes)
+	c.writeValues(3)
+	c.waitUntilReplicated(c.nodes...)
+	urgent, ordinary := c.nodes[1], c.nodes[2]
+	for _, n := range []*testNode{urgent, ordinary} {
+		n.host.tuning.IsCollecting = func() bool { return true }
+	}
+	urgent.machines[testGroup].group.SetUrgent(true)
+	c.writeValues(1)
+	c.RunFor(maxYieldTime / 2)
+	if urgentCount, ordinaryCount := len(urgent.machines[testGroup].getValues()), len(ordinary.machines[testGroup].getValues()); urgentCount != 4 || ordinaryCount != 3 {
+		t.Fatalf("the urgent follower has %d values and the other %d, expected 4 and 3", urgentCount, ordinaryCount)
+	}
+}

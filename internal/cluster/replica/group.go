@@ -68,7 +68,7 @@ type group struct {
 	deletedDirectory replicaDirectory
 	// readerIndex is the last entry that all of the host's logReaders have.
 	readerIndex uint64
-	// replicatedIndex is the last entry that all members have stored, as of the latest heartbeat.
+	// replicatedIndex is the last entry that all members have stored, and that each snapshot in progress includes, as of the latest heartbeat.
 	replicatedIndex uint64
 }
 

@@ -71,6 +71,7 @@ type Host struct {
 	// closingRemovals holds the replicas whose removal is durable, and whose machine may not have closed yet.
 	closingRemovals []*group
 	placements      map[GroupID]placement
+	earlyPreVotes   earlyPreVotes
 	outbox          outbox
 	writes          writeQueue
 	// removedReplicas are stopped, and have committed entries that a reader may lack.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+	"github.com/dovetailforge/meridian/internal/base/knownissue"
 )
 
 func TestOnlyIntactMachineCatchesUpFromTheLogOfAFormerFollower(t *testing.T) {

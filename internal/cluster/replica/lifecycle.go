@@ -170,6 +170,7 @@ func (g *group) startRaftAfter(e event, cause error, last entryID, members confi
 	} else {
 		g.campaignIfPreferred()
 	}
+	g.deliverEarlyPreVote()
 }
 
 // campaignIfPreferred spares a new group, and a sole voter, the first election timeout.

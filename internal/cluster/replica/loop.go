@@ -84,6 +84,7 @@ func (h *Host) tick() {
 		return
 	}
 	h.processGroups()
+	h.dropOldPreVotes()
 	h.storeRequiredVersion()
 	h.pollDiskSpace()
 	h.freeRemovedSpace()
@@ -111,7 +112,9 @@ func (h *Host) handleFrame(frame receivedFrame) {
 }
 
 func (h *Host) handleMessage(m *message) {
-	switch g := h.groupsByID[m.group]; {
+	g := h.groupsByID[m.group]
+	h.holdEarlyPreVote(g, m)
+	switch {
 	case m.kind == messageWitnessQuery:
 		h.handleWitnessQuery(m)
 	case g != nil && g.obsolete != nil:

@@ -64,6 +64,9 @@ type Group interface {
 	HasEntriesAfter(index uint64) bool
 	// RequestCheckpoint asks for a SaveCheckpoint call soon, after the one in progress if there is one.
 	RequestCheckpoint()
+	// SetUrgent starts or ends a time in which calls wait for this replica even if it follows. The host then applies each
+	// entry at once, instead of in batches that yield to the leaders.
+	SetUrgent(isUrgent bool)
 	// ReportCorruption tells the host that the machine's files are corrupt. From then on the host starts
 	// no Machine method but Close, and the replica goes on without a machine until it has installed a snapshot.
 	ReportCorruption(err error)

@@ -33,6 +33,8 @@ const (
 type upload struct {
 	// transferID is 0 while the upload waits for its turn.
 	transferID uint64
+	// startIndex is the last entry of the checkpoint that was saved for the export. It is set with transferID.
+	startIndex uint64
 	// checkpoint is zero, and manifest nil, until the export has finished.
 	checkpoint    entryID
 	configuration configuration
@@ -68,6 +70,7 @@ func (g *group) advanceUploads() {
 		case u.transferID == 0 && m.isActive() && g.canStartUpload():
 			h.uploadCount++
 			u.transferID, u.isPaced = h.runtime.Random()|1, g.hasOnlyHealthyVoters() && !slices.Contains(g.configuration.voters, m.id)
+			u.startIndex = g.dispatched.index
 			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
 			g.saveCheckpoint(func() { g.exportSnapshot(m, u) })
 		case u.transferID == 0 && m.appliedIndex > 0 && m.appliedIndex >= g.log.base.index:

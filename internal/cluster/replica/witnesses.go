@@ -67,14 +67,14 @@ func (h *Host) getRecordedIndex(group GroupID) uint64 {
 	return h.options.Topology.GetConfigurationIndex(group)
 }
 
-func (g *group) observeRecordedIndex(node platform.NodeID, index uint64) {
-	w := &g.witnesses
+// observeRecordedIndex takes the configuration index that the topology of node names. knownIndex is that of the replica.
+func (w *witnessState) observeRecordedIndex(node platform.NodeID, index, knownIndex uint64, now time.Duration) {
 	if w.recordedIndexes == nil {
 		w.recordedIndexes = map[platform.NodeID]uint64{}
 	}
-	if delete(w.recordedIndexes, node); index > g.getKnownConfiguration().index {
+	if delete(w.recordedIndexes, node); index > knownIndex {
 		if w.recordedIndexes[node] = index; index > w.recordedIndex {
-			w.recordedTime, w.answeredNodes = g.host.now, nil
+			w.recordedTime, w.answeredNodes = now, nil
 		}
 	}
 	w.recordedIndex = 0
@@ -104,8 +104,8 @@ func (g *group) queryWitnesses() {
 	if topology == nil {
 		return
 	}
-	g.observeRecordedIndex(g.host.options.NodeID, topology.GetConfigurationIndex(g.id))
 	w, known := &g.witnesses, g.getKnownConfiguration()
+	w.observeRecordedIndex(g.host.options.NodeID, topology.GetConfigurationIndex(g.id), known.index, g.host.now)
 	isInDoubt := known.index > 0 && (w.isUnverified || len(known.branches) > 0 || w.recordedIndex > known.index || topology.HasUnknownPeer())
 	if !g.isSuspect && (!isInDoubt || !g.host.hasElapsed(&w.lastQueryTime, witnessQueryInterval)) {
 		return
@@ -140,7 +140,7 @@ func (h *Host) handleWitnessQuery(m *message) {
 }
 
 func (g *group) handleWitnessReply(m *message) {
-	g.observeRecordedIndex(m.from.Node(), m.number)
+	g.witnesses.observeRecordedIndex(m.from.Node(), m.number, g.getKnownConfiguration().index, g.host.now)
 	if g.processReady(); !g.admitConfiguration(m.configuration) {
 		// One of the two replicas is obsolete, and the query or this reply ends it.
 		return

@@ -1,4 +1,4 @@
-// Package round decides when a node writes to its peers and when it proposes. See journal/aligned-rounds.md.
+// Package round decides when a node writes to its peers and when it proposes. See journal/design/aligned-rounds.md.
 package round
 
 import (

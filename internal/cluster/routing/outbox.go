@@ -10,7 +10,7 @@ import (
 // outbox merges frames that have the same header, and sends the result just before the round's write to the peer.
 //
 // Each cycle of each gateway loop makes a frame for each shard, and each entry and packet one for each node that it answers.
-// Most carry one or two calls, whose work is less than that of a frame on both nodes. See journal/merged-frames.md.
+// Most carry one or two calls, whose work is less than that of a frame on both nodes. See journal/design/merged-frames.md.
 //
 // A node without rounds sends each frame at once. An outbox is safe for concurrent use, and keeps the order of its frames.
 type outbox struct {

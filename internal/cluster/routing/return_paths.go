@@ -16,7 +16,7 @@ import (
 // The response to a forwarded action that another shard decides would pass through the coordinator's node. To save that
 // hop, the coordinator's node tells the deciding shard's node where the call came from. That node copies the response from the
 // outgoing packet, which reports only durable commits. A return path is not replicated, and losing one costs only the hop:
-// the coordinator replies too, and the caller's Router takes the first reply. See journal/routing.md.
+// the coordinator replies too, and the caller's Router takes the first reply. See journal/design/routing.md.
 
 // returnPathTickCount is the least lifetime of a return path. A transaction that is refused or declined never uses its path.
 const returnPathTickCount = 25

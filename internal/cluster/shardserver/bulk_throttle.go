@@ -19,7 +19,7 @@ const (
 //
 // While a shard has players, one entry with bulk calls is in flight at a time, and a pause in proportion to
 // its execution time follows it. That time grows when processors are short, so the rate adapts.
-// journal/other-paths.md has the measurements. The proposer's mutex protects the fields.
+// journal/measurements/other-paths.md has the measurements. The proposer's mutex protects the fields.
 type bulkThrottle struct {
 	activeUntil time.Duration
 	isPaused    bool

@@ -88,7 +88,7 @@ type checkpointState struct {
 	isRequested bool
 	// isUrgent is true from requestUrgentCheckpoint until the next checkpoint begins.
 	isUrgent bool
-	// hasForeignRows is true from a split until the next checkpoint deletes the child's rows.
+	// hasForeignRows is true from a split until the next checkpoint deletes the other shard's rows.
 	hasForeignRows bool
 	exportCount    atomic.Int32
 }
@@ -125,6 +125,9 @@ func (s *Server) getCheckpointUrgency(active *activeCheckpoint) int {
 	}
 	return int((s.options.Runtime.MonotonicTime() - active.startTime) / speedDoublingTime)
 }
+
+// RequestUrgentCheckpoint requests a checkpoint at full speed. It is safe on any goroutine.
+func (s *Server) RequestUrgentCheckpoint() { s.post(s.requestUrgentCheckpoint) }
 
 // requestUrgentCheckpoint requests a checkpoint for which a split or a query waits.
 func (s *Server) requestUrgentCheckpoint() {

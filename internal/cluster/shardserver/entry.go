@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -109,6 +110,16 @@ func (s *Server) Apply(index uint64, data []byte) {
 	s.executeEntry(index, data)
 }
 
+// getCommitTimes returns when this leader's entry at index, whose execution began at startTime, was synced and was committed.
+func (s *Server) getCommitTimes(index uint64, startTime time.Duration) (syncTime, commitTime time.Duration) {
+	timer, isTimer := s.group.(replica.CommitTimer)
+	if !isTimer {
+		return startTime, startTime
+	}
+	syncTime, commitTime = timer.GetCommitTimes(index)
+	return min(syncTime, startTime), min(commitTime, startTime)
+}
+
 func (s *Server) executeEntry(index uint64, data []byte) {
 	s.appliedIndex = index
 	s.recordEntry(data)
@@ -123,7 +134,8 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	var calls, reads []routing.Call
 	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
 		// The next entry replicates while this one executes.
-		calls, reads = s.proposer.takeCommittedCalls(data)
+		_, commitTime := s.getCommitTimes(index, startTime)
+		calls, reads = s.proposer.takeCommittedCalls(data, commitTime)
 	}
 	// Before the entry, the reads do not have to wait for the transactions that it starts.
 	s.serveConfirmedReads(reads)

@@ -25,7 +25,7 @@ const (
 	maxBacklogEntryCount = 4
 )
 
-// entrySizer keeps an overloaded shard's rounds short and its queues small (journal/overload.md).
+// entrySizer keeps an overloaded shard's rounds short and its queues small (journal/design/overload.md).
 //
 // A transaction across shards needs three or more rounds. If a backlog of new calls made each round long,
 // transactions would reach their timeouts, be cancelled and be sent again, and the shard would stay

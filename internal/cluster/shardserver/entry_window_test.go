@@ -47,3 +47,32 @@ func TestWindowBoundsExpensiveEntriesAndCheckouts(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowGrowsWithTheCommitDelay(t *testing.T) {
+	const targetBytes, observationCount = 100_000, 200
+	for delay, expectedCount := range map[time.Duration]int{-time.Second: 1, 0: 1, 30 * time.Millisecond: 5, time.Hour: 15} {
+		var window entryWindow
+		for range observationCount {
+			window.observeCommitDelay(delay)
+		}
+		for window.admitsEntry(targetBytes) {
+			window.addEntry(entrySize{callCount: 2000, byteCount: targetBytes})
+		}
+		if window.entryCount != expectedCount {
+			t.Errorf("commit delay %v: %d entries in flight, expected %d", delay, window.entryCount, expectedCount)
+		}
+	}
+}
+
+func TestLeaderMeasuresItsCommitDelay(t *testing.T) {
+	c := newTestClusterWithShardCount(t, 1)
+	group, slots := c.groups[c.slotMap.Ranges[0].Shard], c.slotMap.Ranges[0].Slots
+	account := c.newAccount(slots)
+	for range 50 {
+		c.start(c.newMint(account, account))
+		c.environment.RunFor(10 * time.Millisecond)
+	}
+	if delay := group.server.proposer.window.commitDelay; (delay - commitDelay).Abs() > commitDelay/10 {
+		t.Errorf("commit delay %v, expected about %v", delay, commitDelay)
+	}
+}

@@ -33,8 +33,9 @@ type testCluster struct {
 }
 
 type testGroup struct {
-	queue  platform.Queue
-	server *Server
+	isUrgent bool
+	queue    platform.Queue
+	server   *Server
 	// follower, if set, gets the same entries.
 	follower    *Server
 	index       uint64
@@ -75,6 +76,8 @@ func (g *testGroup) ConfirmLeadership(_ replica.Leadership, done func(bool)) {
 	g.queue.PostAfter(commitDelay, func() { done(g.hasMajority) })
 }
 
+func (g *testGroup) SetUrgent(isUrgent bool) { g.isUrgent = isUrgent }
+
 func (g *testGroup) RequestCheckpoint() {
 	g.queue.Post(func() {
 		if !g.isSaving {
@@ -101,7 +104,7 @@ func getDirectory(id command.ShardID) string { return fmt.Sprintf("shard-%d", id
 func (c *testCluster) openShard(id command.ShardID, genesis []byte, index uint64) {
 	group := &testGroup{queue: c.runtime.NewQueue("apply"), index: index, hasMajority: true}
 	options := Options{Runtime: c.runtime, FS: c.fs, Packets: c, Cluster: c, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }, OnSplit: c.startChild}
-	options.Merges = &c.merges
+	options.Merges, options.HasCachedFiles = &c.merges, index > 0
 	var err error
 	if group.server, _, err = Open(options, replica.GroupID(id), getDirectory(id), genesis, group); err != nil {
 		c.t.Fatal(err)

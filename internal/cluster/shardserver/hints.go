@@ -5,7 +5,7 @@ import (
 )
 
 // A hint is a read or a query that the leader serves without a confirmation of its leadership. Its answer is committed state
-// that may be outdated, so a query uses it only to learn where to look. See journal/hints.md.
+// that may be outdated, so a query uses it only to learn where to look. See journal/design/hints.md.
 
 // queueHint has the apply queue serve an admitted call. The caller holds the mutex.
 func (p *proposer) queueHint(call routing.Call) {

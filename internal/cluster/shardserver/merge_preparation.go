@@ -67,6 +67,7 @@ func (s *Server) PrepareMerge(mergeID uint64, isUpper bool) {
 		if m.id, m.copiesRows = mergeID, isUpper && mergeID != 0; !m.copiesRows && m.isCopying {
 			m.cancelCopy()
 		}
+		s.updateUrgency()
 		if m.preparedID.Store(0); mergeID != 0 {
 			s.group.RequestCheckpoint()
 		} else {

@@ -36,7 +36,7 @@ func (b *outputBatch) isEmpty() bool {
 // channel discards a packet that overtakes another, and a return path is useless after its packet.
 //
 // The apply queue sends a batch itself unless another entry waits for it. So the stage costs an idle shard no goroutine
-// switch, and takes the sending off the serial path of a busy one. See journal/output-stage.md.
+// switch, and takes the sending off the serial path of a busy one. See journal/design/output-stage.md.
 type outputStage struct {
 	options  *Options
 	proposer *proposer

@@ -110,7 +110,8 @@ type proposer struct {
 type proposedEntry struct {
 	data []byte
 	entrySize
-	readCount int
+	readCount    int
+	proposalTime time.Duration
 }
 
 func newProposer(server *Server) *proposer {
@@ -219,9 +220,9 @@ func (p *proposer) addEncodedInput(input []byte) {
 	p.scheduleAndUnlock()
 }
 
-// takeCommittedCalls returns the calls and the reads of the oldest entry in flight, which has committed as data.
+// takeCommittedCalls returns the calls and the reads of the oldest entry in flight, which has committed as data at commitTime.
 // The slices are valid until the next call.
-func (p *proposer) takeCommittedCalls(data []byte) (calls, reads []routing.Call) {
+func (p *proposer) takeCommittedCalls(data []byte, commitTime time.Duration) (calls, reads []routing.Call) {
 	p.mutex.Lock()
 	defer p.scheduleAndUnlock()
 	entry := p.entries[0]
@@ -234,6 +235,7 @@ func (p *proposer) takeCommittedCalls(data []byte) (calls, reads []routing.Call)
 	p.proposed, p.proposedReads = slices.Delete(p.proposed, 0, entry.callCount), slices.Delete(p.proposedReads, 0, entry.readCount)
 	p.entries = slices.Delete(p.entries, 0, 1)
 	p.window.removeEntry(entry.entrySize)
+	p.window.observeCommitDelay(commitTime - entry.proposalTime)
 	return p.committed[:entry.callCount], p.committed[entry.callCount:]
 }
 
@@ -321,12 +323,13 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 	entry = convertSyntheticEntry(entry)
 	p.control, p.packets = p.control[:0], slices.Delete(p.packets, 0, packetCount)
 	// The commit of the entry confirms the leadership for the reads that arrived before it.
-	proposed := proposedEntry{entry, entrySize{len(calls), countCheckouts(calls), len(entry)}, len(p.reads)}
+	now := p.server.options.Runtime.MonotonicTime()
+	proposed := proposedEntry{entry, entrySize{len(calls), countCheckouts(calls), len(entry)}, len(p.reads), now}
 	p.entries = append(p.entries, proposed)
 	p.window.addEntry(proposed.entrySize)
 	p.proposedReads = append(p.proposedReads, p.reads...)
 	p.reads = slices.Delete(p.reads, 0, len(p.reads))
-	p.bulkThrottle.noteEntry(calls, p.server.options.Runtime.MonotonicTime())
+	p.bulkThrottle.noteEntry(calls, now)
 	p.server.traceProposal(entry)
 	p.server.group.Propose(p.leadership, entry)
 	p.hasProposed = true

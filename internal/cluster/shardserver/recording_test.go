@@ -66,6 +66,8 @@ type recordedGroup struct{ replayGroup }
 
 func (*recordedGroup) RequestCheckpoint() {}
 
+func (*recordedGroup) SetUrgent(bool) {}
+
 // recordedNode has a new replica of each shard, at the index of its ID minus 1.
 type recordedNode []*Server
 

@@ -115,3 +115,5 @@ func (g *replayGroup) RequestCheckpoint() {
 		})
 	})
 }
+
+func (*replayGroup) SetUrgent(bool) {}

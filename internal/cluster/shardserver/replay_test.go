@@ -55,9 +55,28 @@ func replayRun(t *testing.T, run storeddata.Run, restartInterval int, observe fu
 	node.OnExit = func(err error) { t.Fatalf("the node stopped: %v", err) }
 	process := node.Start()
 	r.runtime, r.fs = process, process.FS()
+	r.merges.Create = func(merged Merged, done func()) { r.createShard(merged.Merged, merged.Directory, done) }
+	var frozenGroups []*testGroup
 	for _, log := range run.Logs {
-		r.replayLog(log)
+		// The parent of a merge stays open for its partner.
+		if group := r.replayLog(log); group.server.shard.IsFrozen() {
+			r.saveCheckpoint(group)
+			frozenGroups = append(frozenGroups, group)
+		} else {
+			r.closeReplica(group)
+		}
 	}
+	for _, group := range frozenGroups {
+		r.closeReplica(group)
+	}
+}
+
+// createShard moves the initial state in directory to that of the shard id, unless an earlier open of its parents has done so.
+func (r *replayer) createShard(id command.ShardID, directory string, done func()) {
+	if _, err := r.fs.Stat(getDirectory(id)); err != nil {
+		requireNoError(r.t, r.fs.Rename(directory, getDirectory(id)))
+	}
+	done()
 }
 
 func (r *replayer) openReplica(log storeddata.Log) *testGroup {
@@ -66,12 +85,8 @@ func (r *replayer) openReplica(log storeddata.Log) *testGroup {
 	// These are the simulator's limits, which only entries from command.EntryVersion3 on obey.
 	options.Limits = shard.Limits{MaxLoggedViewBytes: 64, MaxMessageBytes: 160}
 	options.OnApplied = func(command.ShardID, uint64, uint64) {}
-	options.OnSplit = func(child Child, done func()) {
-		if _, err := r.fs.Stat(getDirectory(child.Child)); err != nil {
-			requireNoError(r.t, r.fs.Rename(child.Directory, getDirectory(child.Child)))
-		}
-		done()
-	}
+	options.OnSplit = func(child Child, done func()) { r.createShard(child.Child, child.Directory, done) }
+	options.Merges = &r.merges
 	var err error
 	group.server, _, err = Open(options, replica.GroupID(log.Shard), getDirectory(command.ShardID(log.Shard)), log.Genesis, group)
 	requireNoError(r.t, err)
@@ -99,16 +114,21 @@ func (r *replayer) waitUntil(condition func() bool) {
 	}
 }
 
-func (r *replayer) closeReplica(group *testGroup) {
+func (r *replayer) saveCheckpoint(group *testGroup) {
 	r.environment.RunFor(time.Second)
 	group.RequestCheckpoint()
 	r.environment.RunFor(time.Second)
+}
+
+func (r *replayer) closeReplica(group *testGroup) {
+	r.saveCheckpoint(group)
 	isClosed := false
 	group.server.Close(func() { isClosed = true })
 	r.waitUntil(func() bool { return isClosed })
 }
 
-func (r *replayer) replayLog(log storeddata.Log) {
+// replayLog returns the open replica.
+func (r *replayer) replayLog(log storeddata.Log) *testGroup {
 	group := r.openReplica(log)
 	for number, entry := range log.Entries {
 		if r.restartInterval != 0 && number%r.restartInterval == r.restartInterval-1 {
@@ -125,14 +145,17 @@ func (r *replayer) replayLog(log storeddata.Log) {
 			r.observeState(s, name)
 		}
 	}
-	r.closeReplica(group)
+	return group
 }
 
 func (r *replayer) observeState(s *Server, name string) {
 	for _, account := range r.run.Accounts {
 		reads := []*meridianv1.Request{storeddata.NewAccountRead(account)}
 		for _, commodity := range r.run.Commodities {
-			reads = append(reads, storeddata.NewBookRead(commodity, account))
+			reads = append(reads, storeddata.NewBookRead(storeddata.Book{Commodity: commodity}, account))
+		}
+		for _, book := range r.run.RegionalBooks {
+			reads = append(reads, storeddata.NewBookRead(book, account))
 		}
 		for _, read := range reads {
 			compiled, refusal := new(command.Compiler).Compile(read, "")

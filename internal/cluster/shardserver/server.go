@@ -213,6 +213,8 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	if s.shard.GetTakenSplit() != nil {
 		s.isHandingOver = true
 		s.post(s.handOverSplit)
+	} else if options.HasCachedFiles {
+		s.deleteForeignRowsLater()
 	} else if err := s.deleteForeignRows(s.shard.Slots()); err != nil {
 		return nil, replica.Checkpoint{}, err
 	}

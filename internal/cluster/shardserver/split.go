@@ -3,6 +3,7 @@ package shardserver
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -11,6 +12,9 @@ import (
 
 // splitDirectoryName is the subdirectory in which a replica prepares its child's state.
 const splitDirectoryName = "child"
+
+// foreignRowsDelay is the time for a new shard to answer the calls that waited for it.
+const foreignRowsDelay = time.Second
 
 // Child is the initial state of the shard that a split creates. It is equal on all the parent's replicas.
 type Child struct {
@@ -62,6 +66,7 @@ func (s *Server) finishSplit(childDirectory string) {
 	}
 	s.shard.FinishSplit()
 	s.nextSplit = splitPreparation{}
+	s.updateUrgency()
 	s.checkpoints.hasForeignRows = true
 	s.publishStats(0)
 	s.group.RequestCheckpoint()
@@ -75,6 +80,12 @@ func (s *Server) finishHandOver() {
 	for _, task := range deferred {
 		task()
 	}
+}
+
+// deleteForeignRowsLater keeps deleteForeignRows out of the open of a new shard, for which calls wait.
+func (s *Server) deleteForeignRowsLater() {
+	s.checkpoints.hasForeignRows = true
+	s.postAfter(foreignRowsDelay, s.group.RequestCheckpoint)
 }
 
 // deleteForeignRows deletes the rows that a split left outside slots. The durable checkpoint must not

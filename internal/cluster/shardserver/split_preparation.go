@@ -8,6 +8,10 @@ import (
 // segmentCopyFileName is the file in which a replica prepares the open history segment of its child.
 const segmentCopyFileName = "child-segment"
 
+// splitCheckpointCount checkpoints precede a split. Each has only the changes during the previous one, so the last is short
+// on every replica, and the one in the pause is shorter.
+const splitCheckpointCount = 2
+
 // splitPreparation is the work that a replica does before a split, while it serves. The shard pauses at the split until the
 // child has its files, and then has little to write: the rows, the history's index and its open segment are nearly complete.
 // A split needs none of that, so a restart forgets it.
@@ -17,8 +21,9 @@ type splitPreparation struct {
 	// The open segment is copied once, after the first checkpoint. segmentCopy stays nil if there is nothing to copy, or if that fails.
 	hasStartedCopy, isCopying bool
 	segmentCopy               *history.SegmentCopy
-	// input is the split that the leader logs after its next checkpoint.
-	input []byte
+	// input is the split that the leader logs after checkpointCount more checkpoints.
+	input           []byte
+	checkpointCount int
 }
 
 func (s *Server) getSegmentCopyPath() string {
@@ -29,16 +34,21 @@ func (s *Server) getSegmentCopyPath() string {
 func (s *Server) PrepareSplit(slotMapVersion uint64) {
 	s.post(func() {
 		s.nextSplit.isPreparing = slotMapVersion > s.shard.SlotMap().Version
+		s.updateUrgency()
 		s.group.RequestCheckpoint()
 	})
 }
 
-// ProposeSplit starts split if this replica leads, after one more checkpoint on every replica. It is safe on any goroutine.
+// updateUrgency keeps a follower level with its leader while a split or a merge is near. The new shard needs this replica to elect a
+// leader, and often to be that.
+func (s *Server) updateUrgency() { s.group.SetUrgent(s.nextSplit.isPreparing || s.merge.id != 0) }
+
+// ProposeSplit starts split if this replica leads, after splitCheckpointCount checkpoints on every replica. It is safe on any goroutine.
 // The split is abandoned if the shard cannot drain, so the caller repeats it until Stats shows the new slots.
 func (s *Server) ProposeSplit(split shard.Split) {
 	s.post(func() {
 		if s.leadership != 0 && s.nextSplit.input == nil && !s.shard.HasSplit() && split.SlotMap.Version > s.shard.SlotMap().Version {
-			s.nextSplit.input = appendInput(nil, inputSplit, split.Append(nil))
+			s.nextSplit.input, s.nextSplit.checkpointCount = appendInput(nil, inputSplit, split.Append(nil)), splitCheckpointCount
 			s.proposer.addControlInput(inputCheckpoint, 0)
 		}
 	})
@@ -51,6 +61,9 @@ func (s *Server) continueSplitPreparation() {
 	case next.isCopying:
 	case next.isPreparing && !next.hasStartedCopy && !s.isHandingOver:
 		s.copyOpenSegment()
+	case next.input != nil && next.checkpointCount > 1:
+		next.checkpointCount--
+		s.proposer.addControlInput(inputCheckpoint, 0)
 	case next.input != nil:
 		s.proposer.addEncodedInput(next.input)
 		next.input = nil

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/tracing"
-	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -56,8 +55,8 @@ func (s *Server) traceProposal(entry []byte) {
 
 // traceExecution records that the leader has executed entry since startTime. It precedes the entry's replies and packets.
 func (s *Server) traceExecution(index uint64, entry []byte, startTime time.Duration) {
-	if timer, isTimer := s.group.(replica.CommitTimer); isTimer && s.options.Tracer != nil {
-		syncTime, commitTime := timer.GetCommitTimes(index)
-		s.traceInputs(entry, tracing.StageSync, min(syncTime, startTime), min(commitTime, startTime), startTime, s.options.Runtime.MonotonicTime())
+	if s.options.Tracer != nil {
+		syncTime, commitTime := s.getCommitTimes(index, startTime)
+		s.traceInputs(entry, tracing.StageSync, syncTime, commitTime, startTime, s.options.Runtime.MonotonicTime())
 	}
 }

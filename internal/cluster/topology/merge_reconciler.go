@@ -44,7 +44,10 @@ func (r *reconciler) continueMerge(group replica.GroupStatus, state State, upper
 	if metadata, isValid := encodeChildVoters(group.Members, merge.Nodes[0]); isValid {
 		r.agent.options.ProposeMerge(command.ShardID(id), merge, metadata)
 		attempt.nextTick = r.agent.tick + splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift)
-		attempt.count++
+		if attempt.count++; attempt.count == 1 && id != upper.Id {
+			// The repeat gives the lower parent a checkpoint at the time of the upper's, which leaves little for the one in the pause.
+			attempt.nextTick = r.agent.tick + upperParentTickCount
+		}
 	}
 }
 

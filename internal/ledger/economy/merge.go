@@ -65,15 +65,15 @@ func mergeTotals(lower, upper rows.Reader, writer rows.Writer) error {
 	_, upperError := loadRow(upper, &added)
 	sum.Count, sum.HashSum = sum.Count+added.Count, sum.HashSum+added.HashSum
 	writeRow(writer, &sum)
-	var blockError error
+	lowerCounters := map[supplyBlockID][supplyBlockSize]supplyCounter{}
+	blockError := scanSupplyBlocks(lower, func(stored *supplyBlock) { lowerCounters[stored.id] = stored.counters })
 	scanError := scanSupplyBlocks(upper, func(added *supplyBlock) {
-		block := &supplyBlock{id: added.id}
-		_, err := loadRow(lower, block)
+		block := &supplyBlock{id: added.id, counters: lowerCounters[added.id]}
 		for index := range block.counters {
 			block.counters[index].minted.AddTotal(added.counters[index].minted)
 			block.counters[index].burned.AddTotal(added.counters[index].burned)
 		}
-		block.checksum, blockError = block.computeChecksum(), errors.Join(blockError, err)
+		block.checksum = block.computeChecksum()
 		writeRow(writer, block)
 	})
 	return errors.Join(lowerError, upperError, scanError, blockError)

@@ -36,6 +36,8 @@ type Plan struct {
 	vote            vote
 	// columns is the decoded payload of an import, or nil. Its effect refers to it, so it is not reused.
 	columns *meridianv1.ItemColumns
+	// bookStorage is set in a plan that PlanPool keeps for the commands that use a book.
+	bookStorage *bookPlanStorage
 }
 
 // leg is a local account of the command.
@@ -106,9 +108,6 @@ type step struct {
 
 // CreditLimit returns the most money that the book may pay into the actor's wallet with its decision.
 func (p *Plan) CreditLimit() int64 { return p.creditLimit }
-
-// IsLarge reports whether the plan should be freed instead of reused. It holds its items until its next use.
-func (p *Plan) IsLarge() bool { return len(p.items)+len(p.vote.cargo) > 2*maxReusedPlanLength }
 
 // truncate empties list, and frees it if a rare large command grew it.
 func truncate[Element any](list []Element) []Element {

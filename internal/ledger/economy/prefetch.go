@@ -7,9 +7,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// typicalListLength is the number of elements of each list that Plan.Prefetch loads at least.
-const typicalListLength = 4
-
 // accountParts is a set of the parts of an account that are separate from its fields.
 type accountParts uint8
 
@@ -122,23 +119,4 @@ func (r *accountRows) PrefetchRow(address slab.Address, stage int) {
 	}
 	r.pages.GetTree(&resident.items).Prefetch()
 	r.pages.GetTree(&resident.index).Prefetch()
-}
-
-// Prefetch starts to load the lists of a plan into the CPU cache, for its commit and its next use.
-func (p *Plan) Prefetch() {
-	prefetchList(p.legs)
-	prefetchList(p.wallets)
-	prefetchList(p.items)
-	prefetchList(p.steps)
-	prefetchList(p.contents)
-	prefetchList(p.sessions)
-	prefetchList(p.attributes)
-	prefetchList(p.vote.createdIDs)
-	prefetchList(p.vote.shipments)
-	prefetchList(p.vote.cargo)
-	prefetchList(p.vote.placements)
-}
-
-func prefetchList[Element any](list []Element) {
-	cpucache.PrefetchCapacity(list, max(len(list), typicalListLength))
 }

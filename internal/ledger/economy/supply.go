@@ -21,7 +21,7 @@ const (
 	// maxSupplyBlockCount is the number of resident blocks above which a checkpoint evicts the clean ones.
 	maxSupplyBlockCount = 8192
 	// maxSupplyChangeCount is the number of changes that are added to their counters together.
-	maxSupplyChangeCount = 32
+	maxSupplyChangeCount = 128
 )
 
 // Supply is what one shard has minted and burned of one item type or currency, for one reason.
@@ -171,7 +171,6 @@ func (s *supplyCounters) getBlock(id supplyBlockID) *supplyBlock {
 
 func (s *supplyCounters) addChange(change supplyChange) {
 	s.changes[s.changeCount] = change
-	s.blocks.Prefetch(change.getBlockID())
 	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
 		s.flushChanges()
 	}
@@ -181,6 +180,9 @@ func (s *supplyCounters) flushChanges() {
 	changes := s.changes[:s.changeCount]
 	if len(changes) == 0 {
 		return
+	}
+	for index := range changes {
+		s.blocks.Prefetch(changes[index].getBlockID())
 	}
 	var blocks [maxSupplyChangeCount]*supplyBlock
 	for index := range changes {
@@ -232,11 +234,17 @@ func (s *supplyCounters) evictBlocks() {
 // copied session fences.
 func (e *Economy) ResetTotals() {
 	e.supply.flushChanges()
-	ids := slices.Sorted(maps.Keys(maps.Collect(e.supply.blocks.All())))
-	if err := scanSupplyBlocks(e.reader, func(block *supplyBlock) { ids = append(ids, block.id) }); err != nil {
+	// Calls wait for the new shard, and one scan is several times faster than a read of each block.
+	if err := scanSupplyBlocks(e.reader, func(stored *supplyBlock) {
+		if e.supply.blocks.Get(stored.id) == nil {
+			block := &supplyBlock{id: stored.id, counters: stored.counters}
+			block.checksum = block.computeChecksum()
+			e.supply.blocks.Set(block.id, block)
+		}
+	}); err != nil {
 		panicCorrupt(err)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Sorted(maps.Keys(maps.Collect(e.supply.blocks.All()))) {
 		block := e.supply.getBlock(id)
 		e.tracker.Modify(&block.state, block, supplyBlockBytes)
 		clear(block.counters[:])

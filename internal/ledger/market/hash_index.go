@@ -13,7 +13,7 @@ func hashKey(key uint64) uint32 { return uint32(hashtable.ID(key).Hash()) }
 
 // hashIndex finds the records of a pool by a key that the records hold. It uses linear probing over
 // 8-byte slots, so an operation usually reads one cache line. That is faster than a Go map (see
-// journal/market-escrow.md). A large index is partitioned, so that growth rehashes only a small part.
+// journal/design/market-escrow.md). A large index is partitioned, so that growth rehashes only a small part.
 type hashIndex struct {
 	// table is used until partitions replaces it. The low bits of a hash select a partition, and the high bits a slot.
 	table      hashTable

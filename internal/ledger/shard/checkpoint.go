@@ -151,7 +151,7 @@ func (t *transactionProtocol) restoreFragments(encodedFragments [][]byte) error 
 }
 
 func (t *transactionProtocol) restoreFragment(encoded []byte) error {
-	reader, f := codec.NewReader(encoded), t.fragments.allocateFragment()
+	reader, f := codec.NewReader(encoded), t.fragments.allocateFragment(len(encoded))
 	if f.decode(reader.Bytes()) != nil {
 		reader.Fail()
 	}

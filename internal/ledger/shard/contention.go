@@ -4,7 +4,7 @@ import "github.com/dovetailforge/meridian/internal/ledger/command"
 
 // A wait for a reservation lasts about two consensus rounds. If the waiter then made a reservation that the next
 // fragment had to wait for, an account would serve one fragment in two rounds, and a longer queue would only grow.
-// Three rules keep the waits from adding up (journal/contention.md):
+// Three rules keep the waits from adding up (journal/design/contention.md):
 //
 //   - A transaction is handed off only if it can vote at once, and nothing waits on its local accounts. Otherwise its
 //     coordinator votes last, and so decides without reserving.

@@ -12,7 +12,7 @@ import (
 //
 // A batch goes to every other shard at the end of an entry. Once the shard has sent Limits.MaxFenceMessagesPerTick messages, further
 // changes wait for the next tick. That delays only the fence: session.unconfirmed lists every shard from the change on, and a
-// batch has the session's values at the time of sending, which never decrease. See journal/many-instances.md.
+// batch has the session's values at the time of sending, which never decrease. See journal/design/many-instances.md.
 type fenceBatcher struct {
 	// isEnabled is set by the first entry of command.EntryVersion6. A split's child needs it before its own first entry.
 	isEnabled bool

@@ -45,6 +45,13 @@ type fragment struct {
 	waiter          Waiter
 	// joiners are the callers of later copies of the request.
 	joiners []Waiter
+
+	// storage is the first array of each short list, so that the prefetch of the fragment loads them.
+	storage struct {
+		legs, localLegs [2]command.Leg
+		participants    [1]participant
+		ids             [1]uint64
+	}
 }
 
 type participant struct {
@@ -72,8 +79,15 @@ func (f *fragment) decode(encoded []byte) error {
 // isBarrier reports whether the fragment only waits until nothing is reserved on its account.
 func (f *fragment) isBarrier() bool { return f.command.Type == command.TypeQuery }
 
-// maxReusedOperationCount bounds the memory that a large transaction leaves behind.
-const maxReusedOperationCount = 128
+const (
+	// The allocation of a fragment has room for smallOperationCount operations if its command has at most
+	// maxSmallCommandBytes, and otherwise for typicalOperationCount.
+	maxSmallCommandBytes  = 128
+	smallOperationCount   = 6
+	typicalOperationCount = 32
+	// maxReusedOperationCount bounds the memory that a large transaction leaves behind.
+	maxReusedOperationCount = 128
+)
 
 // fragmentTable holds the undecided fragments, and recycles the others.
 type fragmentTable struct {
@@ -83,50 +97,66 @@ type fragmentTable struct {
 	byID     hashtable.IDTable[*fragment]
 	attempts hashtable.Table[requestKey, *fragment]
 	// A fragment is in queues until it votes, and in reserved from a yes vote until its decision.
-	queues        *ordering.Queues[*fragment]
-	reserved      fragmentList
-	freeFragments freelist.List[fragment]
-	freePlans     freelist.List[economy.Plan]
+	queues   *ordering.Queues[*fragment]
+	reserved fragmentList
+	// With one free list for all sizes, the operations of every fragment would soon have outgrown its allocation.
+	smallFragments, largeFragments freelist.List[fragment]
+	freePlans                      economy.PlanPool
+	// minStartMs is at most the startMs of each fragment in byID. It changes no result.
+	minStartMs uint64
 }
 
-func (t *fragmentTable) allocateFragment() *fragment {
-	if f := t.freeFragments.Pop(); f != nil {
+// allocateFragment returns an empty fragment for a command of up to sizeBytes.
+func (t *fragmentTable) allocateFragment(sizeBytes int) *fragment {
+	isSmall := sizeBytes <= maxSmallCommandBytes
+	if f := t.getFreeList(isSmall).Pop(); f != nil {
 		return f
 	}
-	f := &fragment{}
-	f.entry.Fragment = f
+	if isSmall {
+		allocated := new(struct {
+			fragment
+			operations [smallOperationCount]command.Operation
+		})
+		return allocated.initialize(allocated.operations[:0])
+	}
+	allocated := new(struct {
+		fragment
+		operations [typicalOperationCount]command.Operation
+	})
+	return allocated.initialize(allocated.operations[:0])
+}
+
+func (f *fragment) initialize(operations []command.Operation) *fragment {
+	f.entry.Fragment, f.entry.Legs, f.participants = f, f.storage.localLegs[:0], f.storage.participants[:0]
+	f.command.Legs, f.command.Operations, f.command.IDs = f.storage.legs[:0], operations, f.storage.ids[:0]
 	return f
+}
+
+func (t *fragmentTable) getFreeList(isSmall bool) *freelist.List[fragment] {
+	if isSmall {
+		return &t.smallFragments
+	}
+	return &t.largeFragments
 }
 
 // attachPlan gives f a plan, unless it has one.
 func (t *fragmentTable) attachPlan(f *fragment) {
-	if f.plan != nil {
-		return
-	}
-	if f.plan = t.freePlans.Pop(); f.plan == nil {
-		f.plan = &economy.Plan{}
-	}
-}
-
-// prefetchFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
-func (t *fragmentTable) prefetchFreePlans() {
-	if second := t.freePlans.Peek(1); second != nil {
-		t.freePlans.Peek(0).Prefetch()
-		cpucache.Prefetch(second)
+	if f.plan == nil {
+		f.plan = t.freePlans.TakePlan(&f.command)
 	}
 }
 
 // trimFreeLists follows each tick.
 func (t *fragmentTable) trimFreeLists() {
-	t.freeFragments.Trim()
+	t.largeFragments.Trim()
+	t.smallFragments.Trim()
 	t.freePlans.Trim()
 	t.queues.Trim()
 }
 
 // prefetchLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
 func (f *fragment) prefetchLists(operationCount int) {
-	const typicalLegCount = 2
-	cpucache.PrefetchCapacity(f.command.Legs, typicalLegCount)
+	cpucache.PrefetchCapacity(f.command.Legs, len(f.storage.legs))
 	cpucache.PrefetchCapacity(f.entry.Legs, 1)
 	cpucache.PrefetchCapacity(f.participants, 1)
 	cpucache.PrefetchCapacity(f.command.Operations, operationCount)
@@ -140,8 +170,8 @@ func (t *fragmentTable) freeFragment(f *fragment) {
 			t.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
-	if f.plan != nil && !f.plan.IsLarge() {
-		t.freePlans.Push(f.plan)
+	if f.plan != nil {
+		t.freePlans.FreePlan(f.plan)
 	}
 	for index := range f.participants {
 		f.participants[index].vote = nil
@@ -154,7 +184,7 @@ func (t *fragmentTable) freeFragment(f *fragment) {
 	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
 	if cap(f.command.Operations) <= maxReusedOperationCount {
-		t.freeFragments.Push(f)
+		t.getFreeList(cap(f.command.Operations) == smallOperationCount).Push(f)
 	}
 }
 
@@ -174,12 +204,28 @@ func (t *fragmentTable) listFragmentIDs(isSelected func(*fragment) bool) (ids []
 	return ids
 }
 
+// listOldFragmentIDs is listFragmentIDs for an age of at least pingAgeMs. While no fragment is that old, it visits the
+// fragments only about once in that time.
+func (t *fragmentTable) listOldFragmentIDs() []uint64 {
+	if t.elapsedMs-t.minStartMs < pingAgeMs {
+		return nil
+	}
+	for _, f := range t.byID.All() {
+		cpucache.Prefetch(&f.startMs)
+	}
+	t.minStartMs = t.elapsedMs
+	return t.listFragmentIDs(func(f *fragment) bool {
+		t.minStartMs = min(t.minStartMs, f.startMs)
+		return t.elapsedMs-f.startMs >= pingAgeMs
+	})
+}
+
 // trackFragment records a fragment that outlives the current input.
 func (t *fragmentTable) trackFragment(f *fragment) {
 	if f.tracked {
 		return
 	}
-	f.tracked = true
+	f.tracked, t.minStartMs = true, min(t.minStartMs, f.startMs)
 	t.byID.Set(hashtable.ID(f.id), f)
 	if t.isCoordinator(f) && f.command.Type.IsAction() {
 		t.attempts.Set(getRequestKey(&f.command), f)

@@ -184,7 +184,7 @@ func (t *transactionProtocol) handleOutcome(f *fragment, timestamp int64, reader
 
 // handleDecline replaces the attempt declined with one that is ordered on both shards.
 func (t *transactionProtocol) handleDecline(declined *fragment) {
-	f := t.fragments.allocateFragment()
+	f := t.fragments.allocateFragment(len(declined.encoded))
 	t.release(declined)
 	_ = f.decode(declined.encoded) // These bytes have been decoded before.
 	f.waiter, f.joiners = declined.waiter, declined.joiners

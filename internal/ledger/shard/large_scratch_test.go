@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 func TestReplicasKeepNoCopyOfALargeMove(t *testing.T) {
@@ -20,7 +21,9 @@ func TestReplicasKeepNoCopyOfALargeMove(t *testing.T) {
 			if payloadBytes, effectCount := cap(s.scratch.payload), s.scratch.effects.GetCapacity(); payloadBytes > maxScratchBytes || effectCount > maxScratchEffectCount {
 				t.Errorf("shard %d keeps a payload of %d bytes and %d effects, expected at most %d and %d", id, payloadBytes, effectCount, maxScratchBytes, maxScratchEffectCount)
 			}
-			for plan := s.fragments.freePlans.Pop(); plan != nil; plan = s.fragments.freePlans.Pop() {
+			// The shard has had fewer transactions than that, so this takes every free plan.
+			for range 1000 {
+				plan := s.fragments.freePlans.TakePlan(&command.Command{})
 				if movedBytes := plan.GetMovedBytes(); movedBytes > maxScratchBytes {
 					t.Errorf("shard %d keeps a free plan of %d bytes, expected at most %d", id, movedBytes, maxScratchBytes)
 				}

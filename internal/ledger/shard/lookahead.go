@@ -97,7 +97,7 @@ func (l *Lookahead) decodeFragment(encoded []byte) (*fragment, error) {
 		l.decoded = nil
 		return f, nil
 	}
-	f := l.shard.fragments.allocateFragment()
+	f := l.shard.fragments.allocateFragment(len(encoded))
 	return f, f.decode(encoded)
 }
 
@@ -123,7 +123,7 @@ func (l *Lookahead) prefetchWindow() {
 	for index := range window {
 		next := &window[index]
 		if next.kind == 0 || messageRoles[next.kind] == startsFragment {
-			next.fragment = s.fragments.allocateFragment()
+			next.fragment = s.fragments.allocateFragment(len(next.data))
 			cpucache.Prefetch(next.fragment)
 		}
 		if next.kind != 0 {

@@ -16,7 +16,7 @@ import (
 //
 // A frozen shard executes no input, so all its replicas keep one state for good, and CombineStates derives the first state of the
 // new shard from the two. No entry of any log thus depends on anything but the entries before it. The other shards take no part
-// until the new shard sends them its parents' last messages: see handleMerged. journal/merges.md has the alternatives.
+// until the new shard sends them its parents' last messages: see handleMerged. journal/design/merges.md has the alternatives.
 type Merge struct {
 	// ID is random, so that no message from before a restore belongs to a later merge.
 	ID                   uint64

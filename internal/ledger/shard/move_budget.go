@@ -18,7 +18,7 @@ const (
 // replica holds in a plan, a message and a record. The counts are equal on all replicas.
 //
 // Two transactions can exhaust each other's budget. That is no livelock, because the gateway submits a refused command
-// again with a reservation of package movequeue, to which the budget does not apply (journal/reservation-tree.md).
+// again with a reservation of package movequeue, to which the budget does not apply (journal/design/reservation-tree.md).
 type moveBudget struct {
 	*sharedState
 	fragments *fragmentTable

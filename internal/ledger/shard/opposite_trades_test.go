@@ -7,7 +7,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// A limit on cargo must not let two transactions refuse each other. See journal/large-move-budget.md.
+// A limit on cargo must not let two transactions refuse each other. See journal/bugs/large-move-budget.md.
 func TestOppositeLargeTradesCommit(t *testing.T) {
 	c := newTestCluster(t)
 	newTrade := func(actorShard, otherShard command.ShardID) *meridianv1.Request {

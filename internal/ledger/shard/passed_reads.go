@@ -10,7 +10,7 @@ import (
 // A read and a transaction that are handed off to the same shard are decided there in the order of their channel, and their
 // outcomes return in that order. The read has taken its local views already, so the later transaction need not wait for its
 // holds, and both take two rounds. In the opposite order the read waits for the outcome, so a leader that has both logs the
-// read first. See journal/hints.md.
+// read first. See journal/design/hints.md.
 
 // maxEntryReadCount bounds the reads that each handoff looks at.
 const maxEntryReadCount = 4

@@ -67,11 +67,12 @@ func isCompleteResult(c *command.Command, result *meridianv1.ReadResult) bool {
 
 // respondToRead ends the coordinator's part of a read that has committed.
 func (r *readResponder) respondToRead(f *fragment, votes [][]byte, response *meridianv1.Response) {
-	switch response.Read = r.collectReadResult(f, votes); {
-	case f.waiter == 0:
-	case r.isCancellableRead(f) && len(f.participants) > 0:
+	if f.waiter == 0 {
+		return
+	}
+	if response.Read = r.collectReadResult(f, votes); r.isCancellableRead(f) && len(f.participants) > 0 {
 		r.awaitReadConfirmations(f, response)
-	default:
+	} else {
 		r.deliverReadResponse(f.waiter, f.id, &f.command, response)
 	}
 }

@@ -11,7 +11,7 @@ const (
 	maxGraceMs     = 60_000
 )
 
-// sessionGrace postpones expiries while live instances cannot reach the shard (journal/sessions.md).
+// sessionGrace postpones expiries while live instances cannot reach the shard (journal/design/sessions.md).
 //
 // A shard can have a leader while its clients are still reconnecting, or are cut off from the cluster. It cannot
 // tell one such instance from a dead one, but it sees the pattern: many sessions are overdue together, and then

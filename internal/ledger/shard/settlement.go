@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
@@ -47,7 +49,7 @@ func (s *settler) startSettlement(destination command.ShardID) {
 	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.market.HasPayables(destination) || s.peers.checkPeer(destination) != nil {
 		return
 	}
-	f := s.fragments.allocateFragment()
+	f := s.fragments.allocateFragment(math.MaxInt)
 	s.market.BuildSettlement(destination, &f.command)
 	if s.entryVersion >= command.EntryVersion4 {
 		// The provenance needs it to tell the fills that this settlement covers from those before its commit.

@@ -201,7 +201,8 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes, s.moveBudget.entryBytes, s.transactions.entryReads = 0, 0, entryReads{}
 	s.releaseLargeScratch()
-	s.fragments.prefetchFreePlans()
+	s.fragments.freePlans.PrefetchPlans(false)
+	s.fragments.freePlans.PrefetchPlans(true)
 	if s.merges.phase == mergeCombined {
 		s.startMergedShard()
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -16,10 +15,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	s.elapsedMs += elapsedMs
 	s.channels.AdvanceTime(elapsedMs)
 	s.peers.findBlockedAccounts()
-	for _, f := range s.fragments.byID.All() {
-		cpucache.Prefetch(&f.startMs)
-	}
-	for _, id := range s.fragments.listFragmentIDs(func(f *fragment) bool { return s.elapsedMs-f.startMs >= pingAgeMs }) {
+	for _, id := range s.fragments.listOldFragmentIDs() {
 		s.transactions.checkOldFragment(s.fragments.findFragment(id))
 	}
 	s.fragments.queues.EvaluateWoken()

@@ -66,7 +66,7 @@ func (t *transactionProtocol) reserve(f *fragment) {
 	t.fragments.reserved.pushBack(f)
 	if len(f.participants) != 1 {
 		// The vote of a sole participant usually comes next, and frees the plan again.
-		t.fragments.prefetchFreePlans()
+		t.fragments.freePlans.PrefetchPlans(f.command.UsesBook())
 	}
 	t.readBudget.heldBytes += f.plan.GetViewBytes()
 	t.moveBudget.heldBytes += f.plan.GetMovedBytes()

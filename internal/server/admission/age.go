@@ -7,7 +7,7 @@ import (
 
 // Sharing alone starts the requests of whoever holds the least. The busiest connections and keys would then bear the whole of
 // a deficit, and starve in a large one. So a part of each credential's cost in flight goes to its oldest requests instead, and a
-// request that would expire in the queue is refused when it arrives. See journal/oldest-first.md.
+// request that would expire in the queue is refused when it arrives. See journal/design/oldest-first.md.
 const (
 	// The oldest requests start until the old ones hold 1/ageShareDivisor of their credential's cost in flight.
 	ageShareDivisor = 2

@@ -3,7 +3,7 @@
 // One limit bounds the cost of the requests in flight, and follows their queueing delay (limit.go). The excess waits in
 // one queue (queue.go). Memory has fixed budgets (usage.go). All three are shared by one rule: the more a request's
 // credential, connection and key already hold, the earlier it is held back. Half of the limit goes to the oldest
-// requests instead (age.go). journal/admission.md has the reasons.
+// requests instead (age.go). journal/design/admission.md has the reasons.
 //
 // The package starts no goroutine and reads only the injected clock, so it runs in the simulator.
 package admission

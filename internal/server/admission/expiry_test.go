@@ -24,3 +24,27 @@ func TestQueuedRequestExpiresBehindOneWithALongerTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedRequestThatWouldTimeOutDoesNotStart(t *testing.T) {
+	const latency = 100 * time.Millisecond
+	for _, test := range []struct {
+		timeout, wait         time.Duration
+		isDeferred, isExpired bool
+	}{
+		{200 * time.Millisecond, 40 * time.Millisecond, false, false}, {200 * time.Millisecond, 60 * time.Millisecond, false, true},
+		{5 * time.Second, 4500 * time.Millisecond, true, false}, {5 * time.Second, 4700 * time.Millisecond, true, true},
+	} {
+		node, request := newTestNode(t, Budgets{}), newRequest(0)
+		connection := node.connect(1)
+		ticket := node.expectDecision(connection, &Request{CostBytes: 4 * minLimitBytesPerProcessor, Class: request.Class, IsAction: true}, DecisionStart)
+		node.now = time.Second
+		request.Timeout, request.IsDeferred = test.timeout, test.isDeferred
+		node.expectDecision(connection, request, DecisionQueue)
+		node.now += test.wait
+		connection.FinishRequest(&ticket, node.now-latency, 0)
+		connection.Publish()
+		if due := node.TakeDueRequests(nil, 1); len(due) != 1 || due[0].IsExpired != test.isExpired {
+			t.Errorf("%+v: the due requests are %+v", test, due)
+		}
+	}
+}

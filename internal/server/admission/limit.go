@@ -46,6 +46,8 @@ type limiter struct {
 	limitBytes [priorityCount]atomic.Int64
 	// windowEndTime is a time of Options.GetTime.
 	windowEndTime, baseLatency atomic.Int64
+	// recentLatency is the mean capped latency of the last window, or 0 if that had no sample.
+	recentLatency atomic.Int64
 	// totalStartedBytes is the cost that started in all earlier windows.
 	totalStartedBytes atomic.Int64
 	// isBinding is set once the limit has determined the load of a priority in this window.
@@ -85,6 +87,8 @@ func (l *limiter) startWindow(now time.Duration) {
 }
 
 func (l *limiter) getLimit(priority priority) int64 { return l.limitBytes[priority].Load() }
+
+func (l *limiter) getRecentLatency() time.Duration { return time.Duration(l.recentLatency.Load()) }
 
 func (l *limiter) getTargetLatency(priority priority) time.Duration {
 	baseLatency := time.Duration(l.baseLatency.Load())
@@ -133,6 +137,7 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	bytesPerSecond := float64(startedBytes) / (now - l.windowStartTime).Seconds()
 	sampleCount := l.sampleCount.Swap(0)
 	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
+	l.recentLatency.Store(int64(latency))
 	if sampleCount > 0 {
 		l.updateBaseLatency(latency, time.Duration(l.excessSum.Swap(0)/sampleCount))
 	}

@@ -12,6 +12,8 @@ const (
 	// An ordinary request is refused once it has waited for maxWait or half of its timeout. The other half is for its
 	// execution, so that the shards do no work whose caller has given up.
 	maxWait = 2500 * time.Millisecond
+	// tailLatencyFactor times the mean latency covers nearly all requests.
+	tailLatencyFactor = 4
 	// minSweepInterval bounds the work for a lane whose requests expire out of order.
 	minSweepInterval = 10 * time.Millisecond
 	// quantumBytes is the cost that a lane starts in one turn, so that the responses can share a write.
@@ -50,6 +52,12 @@ func (r *QueuedRequest) getExpiryTime() time.Duration {
 		return r.ArrivalTime + r.Timeout
 	}
 	return r.ArrivalTime + min(r.Timeout/2, maxWait)
+}
+
+// isTooLate reports whether the request would probably time out if it started at now, and took about latency. Its execution would
+// then be wasted. In a long queue all requests start as late as they may, so a long timeout also allows for the tail of latency.
+func (r *QueuedRequest) isTooLate(now, latency time.Duration) bool {
+	return r.ArrivalTime+r.Timeout-now < max(latency*3/2, min(tailLatencyFactor*latency, r.Timeout/2))
 }
 
 // addQueueUsage charges the queue's memory for the request, or with a sign of -1 returns it.
@@ -311,7 +319,7 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 	for startedBytes := int64(0); len(served.requests) > 0 && startedBytes < quantumBytes && len(due) < maxCount; {
 		first := &served.requests[0]
 		obstacle := noLane
-		if first.IsExpired = now >= first.getExpiryTime(); !first.IsExpired {
+		if first.IsExpired = now >= first.getExpiryTime() || first.isTooLate(now, c.limiter.getRecentLatency()); !first.IsExpired {
 			obstacle = c.startQueuedRequest(first, startedBytes)
 		}
 		if obstacle == served.number || obstacle == connectionLane {
@@ -342,9 +350,9 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64) (obstacle uint32) {
 	connection := request.Connection
 	request.Ticket = connection.makeTicket(&request.Request)
+	request.Ticket.keyHash = c.hashKey(request.Key)
 	switch {
 	case !request.IsDeferred:
-		request.Ticket.keyHash = c.hashKey(request.Key)
 		obstacle = connection.findObstacle(&request.Ticket, slackBytes)
 		if obstacle != noLane && obstacle != memoryLane && c.hasCapacityByAge(connection.credential, request.ArrivalTime, slackBytes) &&
 			!connection.isFlooding(request.Ticket.keyHash) {
@@ -355,9 +363,13 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 			connection.credential.waits.startedBytes += request.getQueuedBytes()
 		}
 	case c.isDeferredLimitReached(connection.credential, slackBytes),
+		// Under the ordinary limit, the backlog of a flood is shared like the flood.
+		c.queue.deferredShare.usesOrdinaryLimit && connection.findObstacle(&request.Ticket, 0) != noLane,
 		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
 		obstacle = deferredLane
 	default:
+		// The oldest calls are those of the backlog, so the light connections keep their half.
+		request.Ticket.isInAgeShare = true
 		c.limiter.markBinding(priorityDeferred)
 		c.queue.deferredShare.recordStart(request.Ticket.costBytes)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // Phase is the part of a rotation that an AuthorityState.step belongs to. The next step starts only once every node has stored
-// the present one, so any two nodes accept each other. See journal/authority-rotation.md.
+// the present one, so any two nodes accept each other. See journal/design/authority-rotation.md.
 type Phase uint32
 
 // The phases, in their cyclic order.

@@ -16,6 +16,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 )
@@ -23,7 +24,7 @@ import (
 func TestRestoreRepeatsFailedReadsOfTheArchive(t *testing.T) {
 	// More shards read at once than one history.Archive admits.
 	const shardCount, outageDuration = 10, 5 * time.Second
-	archiveDirectory, location := t.TempDir(), t.TempDir()
+	archiveDirectory, location := clustertest.CreateRedundantArchive(t), t.TempDir()
 	nodeArguments := []string{"--archive=" + archiveDirectory, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}
 	old := startCluster(t, localcluster.Options{ShardCount: shardCount, NodeArguments: nodeArguments})
 	mints := map[command.ShardID]*meridianv1.Request{}

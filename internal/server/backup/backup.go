@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -107,7 +108,7 @@ func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.
 		if cleanupError := output.deleteOutput(manifest.Shards); cleanupError != nil {
 			return nil, errors.Join(err, cleanupError)
 		}
-		if sleepFor(ctx, handoverDelay) != nil {
+		if monotonic.Sleep(ctx, handoverDelay) != nil {
 			return nil, err
 		}
 	}
@@ -216,7 +217,7 @@ func (a *attempt) sendRequest(index int, request *meridianv1.BackupRequest) {
 
 // sendKeepalives keeps a stream open until the attempt ends, also while it waits for the transfers of other shards.
 func (a *attempt) sendKeepalives(index int) {
-	for sleepFor(a.ctx, keepaliveInterval) == nil {
+	for monotonic.Sleep(a.ctx, keepaliveInterval) == nil {
 		a.sendRequest(index, &meridianv1.BackupRequest{Step: meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE})
 	}
 }

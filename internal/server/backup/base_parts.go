@@ -16,7 +16,7 @@ import (
 
 // A part is an object with a piece of one file. Its name has the ID of its owner, the base that wrote it, and its digest. A base
 // refers only to its own parts and to those of its parent. No name is ever written twice, so a deletion that was delayed
-// cannot hit a part that a later base has written. See journal/incremental-bases.md.
+// cannot hit a part that a later base has written. See journal/design/incremental-bases.md.
 
 const (
 	// basePartBytes is the largest size of a part.

@@ -114,7 +114,7 @@ type catalog struct {
 	ClusterIdentity
 	// ReaderID is that of RetainLogsRequest.
 	ReaderID uint64 `json:"reader_id"`
-	// Epoch counts the times that a command has become the writer, and WriterID is random for each command.
+	// Epoch counts the times that a command has become the writer, and WriterID is random for each of them.
 	Epoch    uint64 `json:"epoch"`
 	WriterID uint64 `json:"writer_id"`
 	// ReservedChain is stored before the first increment of that chain, after which no earlier chain is continued. The
@@ -126,6 +126,8 @@ type catalog struct {
 
 	// stored is the listing of the version that this catalog was read from or last written to, or the zero value.
 	stored archive.Object
+	// removedBaseIDs has the bases whose records were removed since the load. No other manifest is garbage.
+	removedBaseIDs []string
 }
 
 func (c *catalog) clone() *catalog {
@@ -204,6 +206,11 @@ func (c *catalog) removeRecords(names ...string) {
 	isRemoved := map[string]bool{}
 	for _, name := range names {
 		isRemoved[name] = true
+	}
+	for _, recorded := range c.Bases {
+		if isRemoved[recorded.BaseID] {
+			c.removedBaseIDs = append(slices.Clip(c.removedBaseIDs), recorded.BaseID)
+		}
 	}
 	for _, records := range []*[]record{&c.Bases, &c.Runs} {
 		*records = slices.DeleteFunc(*records, func(other record) bool { return isRemoved[other.getName()] })

@@ -46,13 +46,19 @@ type catalogWriter struct {
 	repository repository
 	logger     *slog.Logger
 	cluster    ClusterIdentity
-	id         uint64
+	// id is the ReaderID of a location that has none.
+	id uint64
+	// writerIDs has the WriterID of each load that made this command a candidate. With a single one, the catalog of another
+	// volume at the location would pass for a later version of the present one.
+	writerIDs map[uint64]bool
 	// onUnload ends the work that is based on the catalog.
 	onUnload func()
 	checks   partChecks
 
 	role    writerRole
 	catalog *catalog
+	// isIncomplete is set once the location has listed a base that the catalog has never had.
+	isIncomplete bool
 	// commitTime is that of the last attempt to store the catalog. It is zeroed by a change that should not wait.
 	commitTime time.Time
 	// end is nil if the last chain cannot be continued. It is valid if isTailKnown is true, which a failed write ends.
@@ -67,7 +73,7 @@ type catalogWriter struct {
 
 func newCatalogWriter(store archive.Store, cluster ClusterIdentity, logger *slog.Logger, onUnload func()) *catalogWriter {
 	return &catalogWriter{
-		repository: repository{store}, logger: logger, cluster: cluster, id: rand.Uint64() | 1, onUnload: onUnload,
+		repository: repository{store}, logger: logger, cluster: cluster, id: rand.Uint64() | 1, writerIDs: map[uint64]bool{}, onUnload: onUnload,
 		catalog: new(catalog), takeoverTimeout: minTakeoverTimeout,
 	}
 }
@@ -93,22 +99,23 @@ func (w *catalogWriter) load(ctx context.Context, mayYield bool) error {
 		logDamage(w.logger, newMissingObjectError(last.getIncrementName()))
 	}
 	loaded.ReaderID = cmp.Or(loaded.ReaderID, w.catalog.ReaderID)
-	w.catalog, w.end, w.isTailKnown, w.reservedChain = loaded, nil, false, 0
-	if mayYield && loaded.WriterID != 0 && loaded.WriterID != w.id {
+	w.catalog, w.end, w.isTailKnown, w.reservedChain, w.isIncomplete = loaded, nil, false, 0, false
+	if mayYield && loaded.WriterID != 0 && !w.writerIDs[loaded.WriterID] {
 		if w.role != roleStandby {
 			w.logger.Warn("another command writes to the location; this one takes over if that stops", "epoch", loaded.Epoch)
 			w.role, w.changeTime = roleStandby, time.Now()
 		}
 		return nil
 	}
-	w.role, loaded.Epoch, loaded.WriterID = roleCandidate, loaded.Epoch+1, w.id
+	w.role, loaded.Epoch, loaded.WriterID = roleCandidate, loaded.Epoch+1, rand.Uint64()|1
+	w.writerIDs[loaded.WriterID] = true
 	return nil
 }
 
 // verifyRole returns nil if the command is the writer or a candidate, and the location has the catalog that it expects.
 func (w *catalogWriter) verifyRole(ctx context.Context, isStopping bool) (err error) {
 	if w.role == roleWriter || w.role == roleCandidate {
-		if err = w.repository.verifyEpoch(w.catalog); !errors.Is(err, errCatalogReplaced) {
+		if err = w.repository.verifyEpoch(w.catalog); !errors.Is(err, errCatalogReplaced) && !w.isIncomplete {
 			return err
 		}
 		w.role, w.end = roleUnloaded, nil

@@ -17,6 +17,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -119,19 +120,9 @@ func retryAttempt(ctx context.Context, attempt func() error) error {
 		if firstFailureTime = cmp.Or(firstFailureTime, time.Now()); err == nil || isPermanent(err) || time.Since(firstFailureTime) > retryTimeout {
 			return err
 		}
-		if sleepFor(ctx, retryInterval) != nil {
+		if monotonic.Sleep(ctx, retryInterval) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
-	}
-}
-
-// sleepFor returns an error if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

@@ -3,7 +3,9 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,10 +15,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/history"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-func TestKnownIssueDamageWarningOutlastsARepairedDeferredSegment(t *testing.T) {
+func TestDamagedDeferredSegmentIsNoDamageOfAReplica(t *testing.T) {
 	const recordCount, damageOffset, warning = 400, 5000, "has a damaged file"
 	old, location := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{smallSegmentsOption}}), t.TempDir()
 	old.addHistory(recordCount)
@@ -41,27 +42,35 @@ func TestKnownIssueDamageWarningOutlastsARepairedDeferredSegment(t *testing.T) {
 	for _, damagePart := range damageSteps {
 		requireNoError(t, damagePart())
 	}
-	restored.waitUntil(func() error {
-		ctx, cancel := context.WithTimeout(restored.ctx, time.Second)
-		defer cancel()
-		readError := restored.ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true}, func(*meridianv1.FeedBatch) error { return nil })
-		if strings.Count(restored.run("status"), "shard 1 "+warning) < len(restored.Nodes()) {
-			return errors.Join(errors.New("not every node has found the damage"), readError)
+	assertNoDamage := func() {
+		t.Helper()
+		if output := restored.run("status"); strings.Contains(output, warning) {
+			t.Fatalf("the status reports damage of a replica: %s", output)
 		}
-		return nil
+	}
+	// The SDK repeats a query of a damaged page until ctx ends.
+	ctx, cancel := context.WithTimeout(restored.ctx, 5*time.Second)
+	defer cancel()
+	if err := restored.ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true}, func(*meridianv1.FeedBatch) error { return nil }); err == nil {
+		t.Fatal("the feed has read the damaged history, expected an error")
+	}
+	assertNoDamage()
+	rebuilt := restored.Nodes()[2]
+	requireNoError(t, errors.Join(rebuilt.Kill(), rebuilt.Wipe(), rebuilt.Restart()))
+	restored.waitUntil(func() error {
+		for _, node := range restored.Nodes() {
+			if log, _ := os.ReadFile(node.LogPath); regexp.MustCompile(`msg="cancelled a snapshot.*checksum mismatch`).Match(log) {
+				return nil
+			}
+		}
+		return errors.New("no export has read a damaged page")
 	})
+	assertNoDamage()
 
 	restoreParts()
+	_, err = restored.WaitUntilHealthy(restored.ctx)
+	requireNoError(t, err)
 	restored.waitForDeferredHistory(false)
 	restored.assertHistoryLength(recordCount)
-	var violation error
-	if output := restored.run("status"); strings.Contains(output, warning) {
-		violation = errors.New("the status reports damage after every file was fetched: " + output)
-	}
-	knownissue.ExpectFailure(t, violation)
-
-	restored.restartNodes()
-	if output := restored.run("status"); strings.Contains(output, warning) {
-		t.Errorf("the status reports damage after a restart: %s", output)
-	}
+	assertNoDamage()
 }

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 const (
@@ -51,7 +53,7 @@ func (d *failureDetector) newCallContext(ctx context.Context, timeout, silenceTi
 	ctx, cancelWithCause := context.WithCancelCause(ctx)
 	go func() {
 		defer cancelWithCause(errNodeSilent)
-		for d.startProbe(); !d.isSilent(silenceTimeout) && sleepFor(ctx, probeInterval) == nil; {
+		for d.startProbe(); !d.isSilent(silenceTimeout) && monotonic.Sleep(ctx, probeInterval) == nil; {
 			d.startProbe()
 		}
 	}()

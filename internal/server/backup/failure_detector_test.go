@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 // delayedConnection answers each call after latency, as a replica whose log has one entry.
@@ -20,7 +21,7 @@ type delayedConnection struct {
 }
 
 func (c delayedConnection) Invoke(ctx context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
-	if err := sleepFor(ctx, c.latency); err != nil {
+	if err := monotonic.Sleep(ctx, c.latency); err != nil {
 		return status.FromContextError(err).Err()
 	}
 	switch reply := reply.(type) {

@@ -103,6 +103,11 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if reader.view, err = reader.cluster.findShards(ctx); err != nil {
 		return err
 	}
+	if !archive.IsBucketURL(options.Location) {
+		if store, err = markLocation(store, options.Location); err != nil {
+			return err
+		}
+	}
 	return newFollower(options, reader, reader.view.ClusterIdentity, store).run(ctx, workContext)
 }
 

@@ -36,12 +36,22 @@ func (c *testCluster) revokeCredential(name string) {
 	c.run("credential", "revoke", fmt.Sprint(credentials[slices.IndexFunc(credentials, func(listed *meridianv1.Credential) bool { return listed.Name == name })].Id))
 }
 
-func TestFollowerReplacesAnEmptiedLocation(t *testing.T) {
+func TestFollowerWaitsForAnUnmountedLocationAndReplacesItAtItsStart(t *testing.T) {
 	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "continuous")
 	follower := old.startFollower(location)
 	old.waitUntilRestorable(location)
 	requireNoError(t, errors.Join(os.Rename(location, location+"-detached"), os.Mkdir(location, 0o700)))
 	old.mintMoney(1, 77)
+	// The follower makes several attempts meanwhile.
+	time.Sleep(3 * time.Second)
+	// The removal fails if the mount point has a file.
+	requireNoError(t, errors.Join(os.Remove(location), os.Rename(location+"-detached", location)))
+	old.waitUntilRestorable(location)
+	follower.stop()
+	restoreLocation(t, location).assertBalance(1, 77)
+
+	requireNoError(t, errors.Join(os.RemoveAll(location), os.Mkdir(location, 0o700)))
+	follower = old.startFollower(location)
 	old.waitUntilRestorable(location)
 	follower.stop()
 	restoreLocation(t, location).assertBalance(1, 77)

@@ -24,6 +24,7 @@ var storedReleases = []storedRelease{
 	{"testdata/6d71639", "testdata/continuous-6d71639", "testdata/exchanges-6d71639.gob.gz"},
 	{"testdata/3ff4562", "testdata/continuous-3ff4562", "testdata/exchanges-3ff4562.gob.gz"},
 	{"testdata/1093685", "testdata/continuous-1093685", "testdata/exchanges-1093685.gob.gz"},
+	{"testdata/57a4dd7e", "testdata/continuous-57a4dd7e", "testdata/exchanges-57a4dd7e.gob.gz"},
 }
 
 var shouldWriteBackup = flag.Bool("write-backup", false, "replace the last of storedReleases with backups by this build")

@@ -3,12 +3,16 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
+
+// errUnknownBase reports a manifest that a catalog has never listed. That catalog may be of another volume, and is loaded again.
+var errUnknownBase = errors.New("the location has a base that the catalog does not know")
 
 // deleteGarbage deletes the objects that no record of c needs, and returns the parts among them. Increments are listed only with hasRetention.
 //
@@ -27,6 +31,13 @@ func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention 
 			return nil, err
 		}
 		garbage[directory] = slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) })
+	}
+	for _, manifest := range garbage[baseDirectory] {
+		// A load gives each such name a record.
+		id := parseBaseName(manifest.Name).id
+		if strings.HasSuffix(manifest.Name, baseSuffix) && c.findRecord(id) == nil && !slices.Contains(c.removedBaseIDs, id) {
+			return nil, fmt.Errorf("%s: %w", manifest.Name, errUnknownBase)
+		}
 	}
 	parts := r.excludeSharedParts(c, garbage[basePartDirectory])
 	// Without its manifest, a base needs neither its parts nor its increments.

@@ -16,6 +16,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/deferred"
@@ -237,7 +238,7 @@ func checkDeferredHistory(t *testing.T, location string) {
 }
 
 func TestBaseRefersToARedundantArchive(t *testing.T) {
-	checkArchivedHistory(t, t.TempDir(), t.TempDir())
+	checkArchivedHistory(t, t.TempDir(), clustertest.CreateRedundantArchive(t))
 }
 
 func checkArchivedHistory(t *testing.T, location, archiveLocation string) {

@@ -168,7 +168,9 @@ func TestDelayedDeletionSparesTheParentOfALaterWriter(t *testing.T) {
 		s.options.BaseInterval = settleTime
 		s.requireNoError(s.runCommand(2*settleTime + 2*baseDuration).stop())
 		stale, resumed, results := s.readCatalog(), make(chan struct{}), make(chan error)
-		stale.Bases = stale.Bases[:1]
+		for len(stale.Bases) > 1 {
+			stale.removeRecords(stale.Bases[1].BaseID)
+		}
 		go func() {
 			_, err := repository{s.newClient(func(called operation, _ string) error {
 				if called == operationDelete {

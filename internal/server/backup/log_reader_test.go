@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 // fakeReplica has committed the entries up to commitIndex, and fails every call unless code is OK.
@@ -94,7 +95,7 @@ func (r silentReplica) waitUntilResumed(ctx context.Context) error {
 	} else if r.isDisconnected {
 		return status.Error(codes.Unavailable, "injected failure")
 	}
-	return status.FromContextError(sleepFor(ctx, time.Until(r.resumeTime))).Err()
+	return status.FromContextError(monotonic.Sleep(ctx, time.Until(r.resumeTime))).Err()
 }
 
 func (r silentReplica) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest, _ ...grpc.CallOption) (*grpc_health_v1.HealthCheckResponse, error) {

@@ -7,8 +7,21 @@ import (
 	"testing"
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
+
+// addNodesInNewRacks returns once the nodes have joined and the cluster has settled. It also counts as settled before they join.
+func (c *testCluster) addNodesInNewRacks(nodeCount int) {
+	for index := range nodeCount {
+		_, err := c.AddNode(fmt.Sprint("new-rack-", index))
+		requireNoError(c.t, err)
+	}
+	_, err := c.WaitUntil(c.ctx, func(status *meridianv1.ClusterStatus) bool { return len(status.Nodes) == len(c.Nodes()) })
+	requireNoError(c.t, err)
+	_, err = c.WaitUntilSettled(c.ctx)
+	requireNoError(c.t, err)
+}
 
 func TestContinuousBackupResumesAfterAllReplicasHaveMoved(t *testing.T) {
 	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
@@ -18,12 +31,7 @@ func TestContinuousBackupResumesAfterAllReplicasHaveMoved(t *testing.T) {
 	old.mintItem()
 	untilTime := time.Now().UnixNano()
 	const nodeCount = 3
-	for index := range nodeCount {
-		_, err := old.AddNode(fmt.Sprint("new-rack-", index))
-		requireNoError(t, err)
-	}
-	_, err := old.WaitUntilSettled(old.ctx)
-	requireNoError(t, err)
+	old.addNodesInNewRacks(nodeCount)
 	for index := range nodeCount {
 		old.run("node", "drain", fmt.Sprint(index+1))
 	}
@@ -46,10 +54,7 @@ func TestDrainedNodeServesTheBacklogOfAShardWithoutALeader(t *testing.T) {
 	old.waitUntilRestorable(location)
 	requireNoError(t, follower.Process.Signal(syscall.SIGSTOP))
 	old.mintMoney(1, 77)
-	_, err = old.AddNode("new-rack")
-	requireNoError(t, err)
-	_, err = old.WaitUntilSettled(old.ctx)
-	requireNoError(t, err)
+	old.addNodesInNewRacks(1)
 	old.run("node", "drain", "1")
 	old.killOtherNodes(old.Nodes()[0])
 	requireNoError(t, errors.Join(follower.Process.Signal(syscall.SIGCONT), follower.Process.Signal(syscall.SIGTERM)))

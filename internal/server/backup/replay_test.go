@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
@@ -27,7 +28,7 @@ func (c *testCluster) prepareReusedID(account uint64) *meridianv1.Request {
 }
 
 func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
-	archiveArgument, location := "--archive="+t.TempDir(), t.TempDir()
+	archiveArgument, location := "--archive="+clustertest.CreateRedundantArchive(t), t.TempDir()
 	nodeArguments := []string{archiveArgument, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}
 	old := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: nodeArguments})
 	freeze, mint := newFreeze(), old.prepareReusedID(1)

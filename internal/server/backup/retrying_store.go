@@ -19,6 +19,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -144,7 +145,7 @@ func (s *readRetryingStore) ReadObject(name string, offset, length int64, output
 			}
 			isOutage = s.verifyStore == nil && !s.canReadOtherObject(name)
 		}
-		if !isLast && sleepFor(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
+		if !isLast && monotonic.Sleep(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 // discardingStream accepts every reply.
@@ -26,7 +27,7 @@ func TestVerificationTimesOutOnlyIfItHangs(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			stream := &shardStream{stream: discardingStream{}, ctx: ctx}
-			if err := stream.awaitVerification(func() error { return sleepFor(ctx, duration) }, sizeBytes); status.Code(err) != expected {
+			if err := stream.awaitVerification(func() error { return monotonic.Sleep(ctx, duration) }, sizeBytes); status.Code(err) != expected {
 				t.Errorf("a verification of %v returned %v, expected code %v", duration, err, expected)
 			}
 		})

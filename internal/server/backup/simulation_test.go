@@ -20,6 +20,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -221,7 +222,7 @@ func (s *fakeSource) copyBase(ctx context.Context, output transfer) (*meridianv1
 		shard.Files, err = writer.finish()
 	}
 	if err == nil {
-		err = sleepFor(ctx, baseDuration)
+		err = monotonic.Sleep(ctx, baseDuration)
 	}
 	return &meridianv1.BackupManifest{
 		FormatVersion: formatVersion, ClusterId: s.ClusterID, FormationId: s.FormationID, CompleteTime: shard.Cut.Time, Shards: []*meridianv1.ShardBackup{shard},

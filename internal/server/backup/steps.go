@@ -192,7 +192,10 @@ func (r *stepRunner) prepareDeletion() stepWork {
 			// A full location gets no increment, which would have the time.
 			clusterTime = r.source.readTime(ctx)
 		}
-		return func() { r.clusterTime, r.hasGarbage = max(r.clusterTime, clusterTime), r.hasGarbage || err != nil }, err
+		return func() {
+			r.clusterTime, r.hasGarbage = max(r.clusterTime, clusterTime), r.hasGarbage || err != nil
+			r.writer.isIncomplete = r.writer.isIncomplete || errors.Is(err, errUnknownBase)
+		}, err
 	}
 }
 

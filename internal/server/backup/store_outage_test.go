@@ -16,6 +16,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 var errInjectedOutage = errors.New("injected outage")
@@ -67,7 +68,7 @@ func startFollowerInStoreOutage(t *testing.T, reader *logReader) {
 	f := newFollower(FollowOptions{Logger: slog.New(slog.DiscardHandler)}, reader, ClusterIdentity{}, store)
 	f.writer.role, f.writer.end = roleWriter, chainEnd{}
 	reader.notifications.Go(func() {
-		for sleepFor(t.Context(), retryInterval) == nil {
+		for monotonic.Sleep(t.Context(), retryInterval) == nil {
 			_, _ = f.advance(t.Context(), t.Context())
 		}
 	})

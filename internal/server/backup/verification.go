@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
@@ -155,7 +156,7 @@ type pacedStore struct {
 
 // ReadObject implements archive.Store.
 func (s pacedStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	if err := sleepFor(s.ctx, time.Duration(max(length, minPacedReadBytes))*time.Second/time.Duration(s.bytesPerSecond)); err != nil {
+	if err := monotonic.Sleep(s.ctx, time.Duration(max(length, minPacedReadBytes))*time.Second/time.Duration(s.bytesPerSecond)); err != nil {
 		return err
 	}
 	return s.Store.ReadObject(name, offset, length, output)

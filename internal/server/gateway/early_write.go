@@ -20,7 +20,7 @@ const (
 // earlyWriteThreshold is the sum of the waits at which a connection's lingering answers are written before the rest of their batch.
 //
 // A write costs the same whatever it carries, so it should go where it ends the most waiting. With one threshold for all
-// connections, a large batch gets several writes and a small one a single write. See journal/early-writes.md.
+// connections, a large batch gets several writes and a small one a single write. See journal/design/early-writes.md.
 //
 // getTotalWait is safe for concurrent use, and calls of update must not overlap.
 type earlyWriteThreshold struct{ totalWait atomic.Int64 }

@@ -8,7 +8,7 @@ import (
 
 // A client pings after a third of its failover timeout, and dials another node after all of it. With a fixed timeout, a short stall
 // therefore costs pings and handshakes in proportion to the clients, and with enough of them that cost prolongs the stall.
-// So a node announces a least timeout that grows with its clients. See journal/many-instances.md.
+// So a node announces a least timeout that grows with its clients. See journal/design/many-instances.md.
 const (
 	// failoverTimePerClient is about twice the CPU time of a handshake. At that, pings take at most a tenth of the node's CPU.
 	failoverTimePerClient = 500 * time.Microsecond

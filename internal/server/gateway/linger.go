@@ -17,7 +17,7 @@ const (
 // It estimates the time within which nine in ten of the connection's batches are mostly answered. Answers wait
 // until their batch is that old, so most batches need one write, unless earlyWriteThreshold adds more. That delays fast answers to the level of ordinary
 // slow ones, and adds little to the tail. In an overload the batches are old, and ever more answers share a write.
-// journal/client-protocol.md and journal/routing.md compare it with the alternatives.
+// journal/design/client-protocol.md and journal/design/routing.md compare it with the alternatives.
 type lingerPolicy struct {
 	minDelay, batchLatency time.Duration
 }

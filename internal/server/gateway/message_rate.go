@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxBatchesPerProcessor is the rate of batches, each second and in either direction, whose reads and writes take about a tenth of the
-	// node's CPU. Above it, packets delay each other by more than a forwarded call waits. See journal/routing.md.
+	// node's CPU. Above it, packets delay each other by more than a forwarded call waits. See journal/design/routing.md.
 	maxBatchesPerProcessor = 3000
 	// maxClusterBatchRate bounds the sum over the nodes, because the clients' network carries it all, however many nodes there are.
 	maxClusterBatchRate = 150_000

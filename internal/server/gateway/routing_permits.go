@@ -23,7 +23,7 @@ var emptyRoutesResponse = codec.AppendProto(nil, &meridianv1.Response{Routes: &m
 //
 // A stream gets the routes only with a permit, which a node gives while it is the home of at most its share of maxRoutingClientCount
 // clients. The holders are among those, so that share bounds them too. The number of all connections would not do: clients that
-// start together would pass a threshold on it before any of them had dialed. See journal/many-instances.md.
+// start together would pass a threshold on it before any of them had dialed. See journal/design/many-instances.md.
 type routingPermits struct {
 	// homeStreamCount counts the streams that have sent a session call or asked for a permit, which direct links never do.
 	homeStreamCount atomic.Int64

@@ -11,7 +11,7 @@ import (
 )
 
 // notificationLinger is how long a notification waits for a response with which it can share a write. An active
-// instance gets responses in each tick. journal/notifications.md compares other values.
+// instance gets responses in each tick. journal/design/notifications.md compares other values.
 const notificationLinger = 40 * time.Millisecond
 
 // pushedOutput is the part of an exchange that holds unwritten elements of ResponseBatch.notifications. They are apart

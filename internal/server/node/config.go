@@ -48,7 +48,7 @@ type Config struct {
 	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
 	AcceptsClockSteps bool
 	// AllowsTLS12 lets clients without TLS 1.3, such as Mono and Unity, connect. It is off because TLS 1.2 sends the node's certificate
-	// in clear text, and costs a connection one more round trip. It never applies between nodes. See journal/engine-sdks.md.
+	// in clear text, and costs a connection one more round trip. It never applies between nodes. See journal/design/engine-sdks.md.
 	AllowsTLS12 bool
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
 	ProfileAddress string

@@ -72,6 +72,8 @@ type CoreOptions struct {
 	Incarnation  uint64
 	MeasureUsage func(*meridianv1.NodeUsage)
 	MeasureLoad  func(*meridianv1.NodeReport)
+	// GetStealFraction, if set, is that of health.Source.
+	GetStealFraction func() float64
 	// AcceptsClockSteps is clusterclock.Options.AcceptsSteps.
 	AcceptsClockSteps bool
 	// Fence is that of detour.Network.
@@ -98,6 +100,7 @@ type Core struct {
 	host      *replica.Host
 	machineFS vfs.FS
 	growth    growthTracker
+	isBusy    atomic.Bool
 	// derivedShard is the result of the last split or merge, until it is opened.
 	derivedShard atomic.Uint32
 

@@ -7,12 +7,8 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-const (
-	// minSaturatedFraction is the use of its cores from which a node's delays may come from its own work.
-	minSaturatedFraction = 0.8
-	// growthTime is how long after a join the placement has to spread the load.
-	growthTime = 2 * time.Minute
-)
+// growthTime is how long after a join the placement has to spread the load.
+const growthTime = 2 * time.Minute
 
 // growthTracker tells a node that is saturated while its cluster grows from one that is slow. Beside idle new nodes, all saturated
 // ones are slower than their peers. If their leaders and clients left, the new nodes would saturate and count as slow in turn.
@@ -37,7 +33,7 @@ func (g *growthTracker) recordNodeCount(nodeCount int, hasReplicas bool, now tim
 func (g *growthTracker) recordUsage(usage *meridianv1.NodeUsage) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isSaturated = usage.BusyCores > minSaturatedFraction*float32(usage.CoreCount)
+	g.isSaturated = isBusy(usage)
 }
 
 func (g *growthTracker) isSaturatedDuringGrowth(now time.Duration) bool {

@@ -26,3 +26,11 @@ func TestSaturationExcusesDelaysOnlyAfterAJoin(t *testing.T) {
 		expect(tracker, 8, time.Hour+growthTime, false)
 	}
 }
+
+func TestNodeThatSharesItsCoresIsSaturatedBelowTheirCount(t *testing.T) {
+	var tracker growthTracker
+	tracker.recordNodeCount(4, false, 0)
+	if tracker.recordUsage(&meridianv1.NodeUsage{CoreCount: 8, BusyCores: 6, UnavailableCores: 2}); !tracker.isSaturatedDuringGrowth(time.Second) {
+		t.Error("a node that uses all 6 of its available cores is not saturated")
+	}
+}

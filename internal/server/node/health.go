@@ -27,6 +27,15 @@ func (s healthSource) IsCatchingUp() bool {
 	return s.core.agent.IsCatchingUp() || s.core.growth.isSaturatedDuringGrowth(s.core.options.Runtime.MonotonicTime())
 }
 
+func (s healthSource) GetStealFraction() float64 {
+	if s.core.options.GetStealFraction == nil {
+		return 0
+	}
+	return s.core.options.GetStealFraction()
+}
+
+func (s healthSource) IsBusy() bool { return s.core.isBusy.Load() }
+
 func (s healthSource) ListApplyQueues() (queues []platform.Queue) {
 	s.core.mutex.Lock()
 	defer s.core.mutex.Unlock()

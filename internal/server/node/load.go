@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,6 +14,14 @@ import (
 
 // cpuWindow is the least time over which the use of the cores is measured.
 const cpuWindow = 250 * time.Millisecond
+
+// stealAveragingTime is the time constant of the mean steal time. One sample has at most maxStealSampleWeight, so that a single
+// pause of the whole machine stays below the threshold of package health.
+const stealAveragingTime, maxStealSampleWeight = 2 * time.Second, 0.15
+
+// A busy node uses minBusyCoreFraction of its cores, and minBusyAvailableFraction of those that are available. The leaders and
+// clients of a slow peer add about a quarter to its work.
+const minBusyCoreFraction, minBusyAvailableFraction = 0.5, 0.7
 
 // measureLoad adds the loads of the led shards and the progress of a merge to report, and then the figures of CoreOptions.MeasureLoad.
 func (c *Core) measureLoad(report *meridianv1.NodeReport) {
@@ -29,7 +38,15 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 	if c.options.MeasureLoad != nil {
 		c.options.MeasureLoad(report)
 		c.growth.recordUsage(report.Usage)
+		c.isBusy.Store(isBusy(report.Usage))
 	}
+}
+
+// isBusy reports whether usage shows a node that is near its capacity because of its own work. One that other processes or the
+// hypervisor deprive of most of its cores is not.
+func isBusy(usage *meridianv1.NodeUsage) bool {
+	coreCount := float32(usage.CoreCount)
+	return usage.BusyCores > max(minBusyCoreFraction*coreCount, minBusyAvailableFraction*(coreCount-usage.UnavailableCores))
 }
 
 // cpuMeter measures how many cores the process keeps busy, and how many more it could get. It is safe for concurrent use.
@@ -38,6 +55,21 @@ type cpuMeter struct {
 	startTime                   time.Time
 	startCPUTime, startIdleTime time.Duration
 	busyCores, unavailableCores float32
+	startStealTime              time.Duration
+	// meanStealTime is a moving average of the steal time in one second.
+	meanStealTime atomic.Int64
+}
+
+func (m *cpuMeter) getStealFraction() float64 { return time.Duration(m.meanStealTime.Load()).Seconds() }
+
+// recordStealTime takes the total stealTime, elapsed after the last call. A total that falls, as after a migration, is no sample.
+func (m *cpuMeter) recordStealTime(stealTime, elapsed time.Duration) {
+	if m.startStealTime > 0 && stealTime >= m.startStealTime {
+		fraction, mean := min(1, (stealTime-m.startStealTime).Seconds()/elapsed.Seconds()), m.getStealFraction()
+		weight := min(elapsed.Seconds()/stealAveragingTime.Seconds(), maxStealSampleWeight)
+		m.meanStealTime.Store(int64((mean + weight*(fraction-mean)) * float64(time.Second)))
+	}
+	m.startStealTime = stealTime
 }
 
 func (m *cpuMeter) measureLoad(report *meridianv1.NodeReport) {
@@ -45,7 +77,9 @@ func (m *cpuMeter) measureLoad(report *meridianv1.NodeReport) {
 	defer m.mutex.Unlock()
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow {
-		cpuTime, idleTime := readCPUTime(), readIdleTime()
+		cpuTime := readCPUTime()
+		idleTime, stealTime := readProcessorTimes()
+		m.recordStealTime(stealTime, elapsed)
 		m.busyCores, m.unavailableCores = float32((cpuTime-m.startCPUTime).Seconds()/elapsed.Seconds()), 0
 		if m.startIdleTime > 0 && idleTime >= m.startIdleTime {
 			m.unavailableCores = max(0, float32(coreCount)-m.busyCores-float32((idleTime-m.startIdleTime).Seconds()/elapsed.Seconds()))

@@ -62,6 +62,7 @@ type process struct {
 	authorityStore authorityStore
 	verifier       *auth.Verifier
 	runtime        *platform.System
+	cpuMeter       cpuMeter
 	tracer         *tracing.Tracer
 	transport      *transport.Transport
 	lineages       *lineage.Registry
@@ -287,7 +288,7 @@ func (p *process) openCore() (err error) {
 		Shards:         shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions, Revocations: p.verifier, Tracer: p.tracer},
 		ReplicaTuning:  makeReplicaTuning(runtime.GOMAXPROCS(0)),
 		RoundTuning:    round.Tuning{ProcessorCount: runtime.GOMAXPROCS(0), LoadedInterval: p.config.RoundInterval},
-		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: p.newReportExtender(),
+		TopologyTuning: topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout}, MeasureLoad: p.extendReport, GetStealFraction: p.cpuMeter.getStealFraction,
 		OnTopologyChange: p.handleTopologyChanges, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}

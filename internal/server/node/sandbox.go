@@ -51,7 +51,7 @@ type SandboxOptions struct {
 }
 
 // RunSandbox is Run for a new cluster of one node with one replica, whose clock the Sandbox service advances. A sole voter
-// cannot tell that its disk is old, so no later process opens the data. See journal/sandbox.md.
+// cannot tell that its disk is old, so no later process opens the data. See journal/design/sandbox.md.
 func RunSandbox(ctx context.Context, options SandboxOptions) error {
 	dataDirectory := filepath.Join(options.Directory, "node")
 	clusterID, err := Init(InitOptions{

@@ -10,7 +10,8 @@ import (
 // after which Docker kills a container.
 const handoverTimeout = 6 * time.Second
 
-// handOver moves the node's leaders and clients to other nodes, and finishes the calls that it has accepted.
+// handOver moves the node's leaders and clients to other nodes, finishes the calls that it has accepted, and spends what
+// remains of handoverTimeout on checkpoints.
 func (p *process) handOver() {
 	startTime := time.Now()
 	p.logger.Info("node is stopping; it first hands over its leaders and clients")
@@ -24,4 +25,5 @@ func (p *process) handOver() {
 	steps.Wait()
 	p.gateway.FinishCalls()
 	p.logger.Info("handover finished", "duration", time.Since(startTime))
+	p.saveStopCheckpoints(startTime.Add(handoverTimeout))
 }

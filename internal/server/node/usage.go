@@ -48,15 +48,12 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	}
 }
 
-// newReportExtender returns the function that adds to every report. measureUsage adds only to those that are polled.
-func (p *process) newReportExtender() func(*meridianv1.NodeReport) {
-	meter := new(cpuMeter)
-	return func(report *meridianv1.NodeReport) {
-		meter.measureLoad(report)
-		report.Usage.AuthorityStep = p.authorityStore.storedStep.Load()
-		// A status that lacked it would let the operator delete the backup.
-		report.Usage.DeferredHistoryBytes = uint64(p.files.GetRemainingBytes())
-	}
+// extendReport adds to every report. measureUsage adds only to those that are polled.
+func (p *process) extendReport(report *meridianv1.NodeReport) {
+	p.cpuMeter.measureLoad(report)
+	report.Usage.AuthorityStep = p.authorityStore.storedStep.Load()
+	// A status that lacked it would let the operator delete the backup.
+	report.Usage.DeferredHistoryBytes = uint64(p.files.GetRemainingBytes())
 }
 
 // measureHistorySizes returns the size of each replica's history, by shard.

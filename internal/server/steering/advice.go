@@ -1,5 +1,5 @@
 // Package steering tells clients which nodes to use. The choice is made here and not in each SDK, and needs no
-// state that nodes share: all nodes with the same list of gateways give a client the same advice. See journal/client-steering.md.
+// state that nodes share: all nodes with the same list of gateways give a client the same advice. See journal/design/client-steering.md.
 package steering
 
 import (

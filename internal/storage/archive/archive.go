@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -32,7 +33,8 @@ type Config struct {
 	// S3-compatible store. If it is empty, nothing is archived.
 	Location string
 	// IsRedundant is the operator's declaration that the archive loses no data, so that the replicas may
-	// delete their copies.
+	// delete their copies, which frees their disks. It is off by default, because the archive then has the only copy.
+	// Set it for a replicated store (journal/design/archive-manifest.md).
 	IsRedundant bool
 	// LocalBytes is about how much of its newest sealed history each replica keeps in that case.
 	LocalBytes int64
@@ -128,8 +130,11 @@ func Open(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, e
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)
 			logger.Error("a shard waits for the archive, to open or to check a repeated request ID", "error", err)
-			return waitFor(ctx, pollInterval)
+			return monotonic.Sleep(ctx, pollInterval) == nil
 		},
+	}
+	if archiver.directory != nil {
+		archiver.Archive.VerifyStore = archiver.directory.verifyMount
 	}
 	go func() {
 		if err := store.DeleteAbandonedFiles(""); err != nil {
@@ -153,14 +158,10 @@ func (a *Archiver) AdvanceArchive(ctx context.Context, logger *slog.Logger) {
 		return
 	}
 	go a.reportStalls(ctx, logger)
-	for delay := pollInterval; waitFor(ctx, delay); {
+	for delay := pollInterval; monotonic.Sleep(ctx, delay) == nil; {
 		message := ""
 		a.isAdvancing.Store(true)
 		hasAdvanced, err := a.Archive.Advance()
-		if err == nil && a.directory != nil {
-			// The status shows a lost share before a segment is due.
-			err = a.directory.verifyMount()
-		}
 		switch a.isAdvancing.Store(false); {
 		case err != nil && ctx.Err() == nil:
 			logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)
@@ -181,7 +182,7 @@ func (a *Archiver) AdvanceArchive(ctx context.Context, logger *slog.Logger) {
 func (a *Archiver) reportStalls(ctx context.Context, logger *slog.Logger) {
 	for {
 		wasAdvancing, count := a.isAdvancing.Load(), a.Archive.ProgressCount.Load()
-		if !waitFor(ctx, stallTimeout) {
+		if monotonic.Sleep(ctx, stallTimeout) != nil {
 			return
 		}
 		if wasAdvancing && a.isAdvancing.Load() && a.Archive.ProgressCount.Load() == count {
@@ -191,13 +192,4 @@ func (a *Archiver) reportStalls(ctx context.Context, logger *slog.Logger) {
 			a.lastError.Store(message)
 		}
 	}
-}
-
-// waitFor returns true after delay, or false when ctx ends.
-func waitFor(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

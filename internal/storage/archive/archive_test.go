@@ -28,7 +28,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func TestDirectory(t *testing.T) { checkLocation(t, t.TempDir()) }
+func TestDirectory(t *testing.T) { checkLocation(t, clustertest.CreateRedundantArchive(t)) }
 
 // checkLocation is the suite that every kind of store passes.
 func checkLocation(t *testing.T, location string) {
@@ -118,7 +118,7 @@ func archiveActions(ctx context.Context, t *testing.T, location string) (ledger 
 func TestUnavailableArchiveDelaysOnlyRequestsThatNeedIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	location := t.TempDir()
+	location := clustertest.CreateRedundantArchive(t)
 	ledger, requests, results := archiveActions(ctx, t, location)
 	requireNoError(t, os.Rename(location, location+".offline"))
 	for _, request := range []*meridianv1.Request{requests[0], client.NewResolve(1, requests[1].GetAction().RequestId)} {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 
 // MeasureGrowth samples the sizes of the node's histories, by shard, until ctx ends.
 func (a *Archiver) MeasureGrowth(ctx context.Context, measureSizes func() map[uint32]uint64) {
-	for startTime := time.Now(); waitFor(ctx, pollInterval); {
+	for startTime := time.Now(); monotonic.Sleep(ctx, pollInterval) == nil; {
 		a.growth.observeSizes(time.Since(startTime), measureSizes())
 	}
 }

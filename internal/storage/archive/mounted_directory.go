@@ -16,6 +16,9 @@ import (
 const (
 	// markerFileName is an empty file that tells an archive from the mount point of its share.
 	markerFileName = "meridian-archive"
+	// confirmationFileName is the operator's statement that a directory is the redundant archive. No node creates it: a node cannot
+	// tell a new archive from a mount point, in which nodes may have left a marker and objects.
+	confirmationFileName = "meridian-archive-redundant"
 	// knownFileName is an empty file in the data directory of a node that knows that its cluster has an archive directory.
 	knownFileName = "has-archive-directory"
 )
@@ -35,9 +38,11 @@ const (
 )
 
 // mountedDirectory is the directoryStore of a node's archive. It may be missing, or be an empty mount point, at any time. Calls
-// then fail as in an outage, and write nothing. See journal/unmounted-archive.md.
+// then fail as in an outage, and write nothing. See journal/design/unmounted-archive.md.
 type mountedDirectory struct {
 	*directoryStore
+	// isRedundant is Config.IsRedundant. The directory is then the archive only while it has confirmationFileName.
+	isRedundant bool
 	// knownPath is that of knownFileName, and isKnown is true once that exists.
 	knownPath string
 	isKnown   atomic.Bool
@@ -47,7 +52,10 @@ type mountedDirectory struct {
 
 // openMountedDirectory touches config.Location only with NodeUnformed, because a call of a lost share may block.
 func openMountedDirectory(config Config, hasArchivedSegments func() bool) (*mountedDirectory, error) {
-	m := &mountedDirectory{directoryStore: newDirectoryStore(config.Location), knownPath: filepath.Join(config.DataDirectory, knownFileName), hasArchivedSegments: hasArchivedSegments}
+	m := &mountedDirectory{
+		directoryStore: newDirectoryStore(config.Location), isRedundant: config.IsRedundant,
+		knownPath: filepath.Join(config.DataDirectory, knownFileName), hasArchivedSegments: hasArchivedSegments,
+	}
 	m.verifyMount = func() error { return m.verifyMarker(false) }
 	switch _, err := os.Stat(m.knownPath); {
 	case err == nil:
@@ -65,12 +73,12 @@ func openMountedDirectory(config Config, hasArchivedSegments func() bool) (*moun
 }
 
 // RecordFormation is called by the first node before it stores the topology of a formed cluster. With startsArchive, that cluster has
-// no archive yet, and the directory becomes it. Otherwise an empty directory is a mount point.
+// no archive yet, and the directory becomes it unless it is redundant. Otherwise an empty directory is a mount point.
 func (a *Archiver) RecordFormation(startsArchive bool) error {
 	switch {
 	case a.directory == nil:
 		return nil
-	case startsArchive:
+	case startsArchive && !a.directory.isRedundant:
 		return a.directory.verifyMarker(true)
 	}
 	return a.directory.rememberArchive()
@@ -86,33 +94,45 @@ func (m *mountedDirectory) rememberArchive() error {
 }
 
 // verifyMarker returns an error unless the directory is the archive, or may become a new one. It creates the marker if the
-// directory has the objects of an earlier release, and with startsArchive in a new one. No error wraps fs.ErrNotExist, which
-// would describe an object.
+// directory is confirmed or has the objects of an earlier release, and with startsArchive in a new one that is not redundant.
+// No error wraps fs.ErrNotExist, which would describe an object.
 func (m *mountedDirectory) verifyMarker(startsArchive bool) error {
+	if m.isRedundant {
+		if _, err := os.Stat(filepath.Join(m.path, confirmationFileName)); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the directory %s lacks the file %s, which --archive-redundant needs: mount its share; "+
+				"if the share has never had that file, create it there", m.path, confirmationFileName)
+		} else if err != nil {
+			return m.newUnavailableError(err)
+		}
+	}
 	markerPath := filepath.Join(m.path, markerFileName)
 	_, err := os.Stat(markerPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		hasObjects := false
+		isArchive := false
 		err = visitEntries(m.path, func(entry fs.DirEntry) bool {
-			hasObjects = strings.HasSuffix(entry.Name(), ".segment")
-			return !hasObjects
+			isArchive = strings.HasSuffix(entry.Name(), ".segment") || entry.Name() == confirmationFileName
+			return !isArchive
 		})
 		switch {
 		case err != nil:
-		case !hasObjects && (m.isKnown.Load() || m.hasArchivedSegments()):
+		case !isArchive && (m.isKnown.Load() || m.hasArchivedSegments()):
 			return fmt.Errorf("the directory %s is not the cluster's archive: mount its share; to start a new archive there, create the empty file %s", m.path, markerPath)
-		case !hasObjects && !startsArchive:
+		case !isArchive && !startsArchive:
 			return nil
 		default:
 			err = m.createMarker(markerPath)
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("the archive directory %s is unavailable: %s", m.path, err.Error())
+		return m.newUnavailableError(err)
 	}
 	// A full data disk must not keep the history from leaving it. The next call tries again.
 	_ = m.rememberArchive()
 	return nil
+}
+
+func (m *mountedDirectory) newUnavailableError(cause error) error {
+	return fmt.Errorf("the archive directory %s is unavailable: %s", m.path, cause.Error())
 }
 
 // createMarker may run on several nodes at once.
@@ -130,6 +150,14 @@ func (m *mountedDirectory) PutObject(name string, content *io.SectionReader) err
 		return err
 	}
 	return m.directoryStore.PutObject(name, content)
+}
+
+// SyncObject implements history.ObjectSyncer. The object that the caller has read may have been a stray one in the mount point.
+func (m *mountedDirectory) SyncObject(name string) error {
+	if err := m.directoryStore.SyncObject(name); err != nil {
+		return err
+	}
+	return m.verifyMount()
 }
 
 // ReadObject implements history.ObjectStore. An object counts as missing only in the archive itself.

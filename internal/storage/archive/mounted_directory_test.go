@@ -13,6 +13,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -72,7 +73,7 @@ func TestOnlyANewArchiveStartsInADirectoryWithoutAMarker(t *testing.T) {
 func TestNodesStartAndCommitWhileTheShareIsUnmounted(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	c, location := &agedCluster{t: t, hasOnlyOrderedIDs: true}, t.TempDir()
+	c, location := &agedCluster{t: t, hasOnlyOrderedIDs: true}, clustertest.CreateRedundantArchive(t)
 	c.start(ctx, localcluster.Options{ShardCount: 1, NodeArguments: []string{"--archive=" + location, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}})
 	c.commitMints(ctx, 160)
 	for countFiles(c.Directory(), "0000000000.segment") == len(c.Nodes()) {
@@ -104,7 +105,7 @@ func TestNodesStartAndCommitWhileTheShareIsUnmounted(t *testing.T) {
 func TestRestoredClusterWritesNothingIntoAMountPoint(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	old, location, backupDirectory := &agedCluster{t: t, hasOnlyOrderedIDs: true}, t.TempDir(), ""
+	old, location, backupDirectory := &agedCluster{t: t, hasOnlyOrderedIDs: true}, clustertest.CreateRedundantArchive(t), ""
 	options := localcluster.Options{ShardCount: 1, NodeArguments: []string{"--archive=" + location, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}}
 	old.start(ctx, options)
 	old.commitMints(ctx, 160)

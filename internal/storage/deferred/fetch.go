@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 const (
@@ -74,7 +76,7 @@ func (f *FS) FetchFiles(directory string, logger *slog.Logger) {
 			case <-f.ctx.Done():
 				return
 			}
-		} else if !sleepFor(f.ctx, delay) {
+		} else if monotonic.Sleep(f.ctx, delay) != nil {
 			return
 		}
 	}
@@ -151,7 +153,7 @@ func (f *FS) fetchFile(path string) error {
 	for offset := int64(0); offset < source.SizeBytes; offset += fetchStepBytes {
 		startTime, content := time.Now(), buffer[:min(fetchStepBytes, source.SizeBytes-offset)]
 		holeBytes := max(0, min(int64(len(content)), source.TailOffset-offset))
-		if err := f.readSource(source, content[:holeBytes], offset); err != nil {
+		if err := f.readSource(source, content[:holeBytes], offset, nil); err != nil {
 			return err
 		}
 		if _, err := file.ReadAt(content[holeBytes:], offset+holeBytes); err != nil {
@@ -162,7 +164,7 @@ func (f *FS) fetchFile(path string) error {
 		if err = errors.Join(err, file.Sync()); err != nil {
 			return err
 		}
-		sleepFor(f.ctx, time.Duration(len(content))*time.Second/fetchBytesPerSecond-time.Since(startTime))
+		_ = monotonic.Sleep(f.ctx, time.Duration(len(content))*time.Second/fetchBytesPerSecond-time.Since(startTime))
 	}
 	if actual := fmt.Sprintf("%x", hash.Sum(nil)); actual != source.SHA256 {
 		return fmt.Errorf("one of the objects %v of %s is damaged: they have SHA-256 %s, expected %s", source.Parts, source.Location, actual, source.SHA256)

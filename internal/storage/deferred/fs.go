@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
@@ -77,16 +78,23 @@ func (f *FS) Stat(path string) (vfs.FileInfo, error) {
 	return file.Stat()
 }
 
-func (f *FS) readSource(source *Source, buffer []byte, offset int64) error {
+// readSource counts content that verify refuses as a failed read. verify may be nil.
+func (f *FS) readSource(source *Source, buffer []byte, offset int64, verify func([]byte, int64) error) error {
 	for deadline := time.Now().Add(readTimeout); ; {
 		store, err := f.getStore(source.Location)
 		if err == nil {
-			if err = source.readRange(store, buffer, offset); err == nil {
-				return nil
+			err = source.readRange(store, buffer, offset)
+		}
+		if err == nil && verify != nil {
+			if err = verify(buffer, offset); err != nil {
+				err = fmt.Errorf("one of the objects %v is damaged: %w", source.Parts, err)
 			}
 		}
+		if err == nil {
+			return nil
+		}
 		// The cause is not wrapped: a missing or unreadable object is no damage of the replica.
-		if !sleepFor(f.ctx, retryInterval) {
+		if monotonic.Sleep(f.ctx, retryInterval) != nil {
 			return fmt.Errorf("read from %s: %w", source.Location, context.Cause(f.ctx))
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("%w: %s: %s", diskio.ErrSourceUnavailable, source.Location, err.Error())
@@ -105,23 +113,20 @@ func (f *FS) getStore(location string) (ObjectReader, error) {
 	return store, err
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // placeholderFile is an open file that was a placeholder then.
 type placeholderFile struct {
 	vfs.File
 	files     *FS
 	source    *Source
+	verify    func(content []byte, offset int64) error
 	isFetched atomic.Bool
 	// readOffset is that of the next Read.
 	readOffset int64
+}
+
+// SetSourceVerifier implements diskio.DeferredFile.
+func (p *placeholderFile) SetSourceVerifier(verify func(content []byte, offset int64) error) {
+	p.verify = verify
 }
 
 func (p *placeholderFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -133,7 +138,7 @@ func (p *placeholderFile) ReadAt(buffer []byte, offset int64) (count int, err er
 	count = int(max(0, min(int64(len(buffer)), p.source.SizeBytes-offset)))
 	if p.isFetched.Load() || offset >= p.source.TailOffset {
 		count, err = p.File.ReadAt(buffer[:count], offset)
-	} else if err := p.files.readSource(p.source, buffer[:count], offset); err != nil {
+	} else if err := p.files.readSource(p.source, buffer[:count], offset, p.verify); err != nil {
 		return 0, err
 	}
 	if err == nil && count < len(buffer) {

@@ -2,7 +2,7 @@
 //
 // Such a file is a placeholder: a sparse file with the same name, and a trailer after the end of its content that says where
 // that is stored. FS reads it from there, and FetchFiles fills the file in place and then truncates the trailer. All hard links and
-// open descriptors thus see the content at once, and a crash leaves either a placeholder or the whole file. See journal/deferred-history.md.
+// open descriptors thus see the content at once, and a crash leaves either a placeholder or the whole file. See journal/design/deferred-history.md.
 package deferred
 
 import (

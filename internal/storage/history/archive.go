@@ -69,6 +69,9 @@ type Archive struct {
 	Store ObjectStore
 	// ListObjectNames returns the names in Store that start with prefix. It blocks.
 	ListObjectNames func(prefix string) ([]string, error)
+	// VerifyStore, if it is not nil, returns an error while the objects that Store returns may not be the archive's. Advance then
+	// stores and deletes nothing, and reports no object to a backup. It blocks.
+	VerifyStore func() error
 	// ProgressCount rises while Advance reads a segment or an object.
 	ProgressCount atomic.Uint64
 	// IsRedundant lets a log delete the segments of its ArchiveManifest, apart from its newest LocalSegmentCount sealed ones.
@@ -157,10 +160,17 @@ func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int
 // Advance does one step of what is due in each log: it archives, deletes or fetches segments, and does the same for the
 // indexes. It reports whether it did any of these. It blocks, and is not safe for concurrent use.
 func (a *Archive) Advance() (hasAdvanced bool, err error) {
+	if a.VerifyStore != nil {
+		err = a.VerifyStore()
+	}
+	isStoreVerified := err == nil
 	for _, log := range a.listLogs() {
 		if log.isClosed.Load() {
 			log.releaseIndexJobs()
 			a.logs.Delete(log)
+			continue
+		}
+		if !isStoreVerified {
 			continue
 		}
 		a.ProgressCount.Add(1)
@@ -308,7 +318,7 @@ func (l *Log) openSegmentFile(number uint64) (vfs.File, error) {
 	if number < l.archiveProgress.droppedCount.Load() {
 		return nil, errSegmentDropped
 	}
-	file, err := l.directory.openFile(makeSegmentName(number), vfs.RandomReadsOption)
+	file, err := l.directory.openSegment(number, l.segments.pagesPerSegment, vfs.RandomReadsOption)
 	// usesFile waits for a deletion that is in progress.
 	if errors.Is(err, fs.ErrNotExist) && !l.usesFile(storedFile{number: number, suffix: segmentSuffix}) {
 		return nil, errSegmentDropped

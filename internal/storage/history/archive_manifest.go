@@ -21,7 +21,7 @@ const targetMarker = math.MaxUint64
 // It is replicated. A replica proposes what it knows (ProposeArchiveManifest), every replica merges that at the same
 // entry of the shard's log (MergeArchiveManifest), and each state holds the result. One count only rises and the other
 // only falls, and a run only replaces runs that it covers, so proposals may be repeated, delayed and reordered. They count pages, which are the same on all replicas
-// whatever the size of their segments. See journal/archive-manifest.md.
+// whatever the size of their segments. See journal/design/archive-manifest.md.
 type ArchiveManifest struct {
 	// redundantPageCount is the prefix that a replica has verified in a redundant archive, and is due to delete.
 	redundantPageCount uint64

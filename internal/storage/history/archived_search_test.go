@@ -88,3 +88,35 @@ func TestPageHasItsLocalRecordsWhileTheArchiveIsDown(t *testing.T) {
 		t.Errorf("%d of 20 accounts got their local records, expected at least 10", partialCount)
 	}
 }
+
+func TestPageSkipsNoLocalRecordIfTheArchiveFailsAfterThePartialDeadline(t *testing.T) {
+	store := newMemoryStore()
+	replicas := newReplicaSet(t, store, 16<<10)
+	f := replicas[0]
+	replicas.grow(5, 400)
+	partialCount := 0
+	for index := len(f.records) - 20; index < len(f.records); index++ {
+		replicas.restart(f)
+		view, sample := f.log.NewView(), f.records[index]
+		view.partialDeadline, store.isDown = -1, true
+		before := &Position{Timestamp: GetPosition(sample).Timestamp + 1}
+		expected := listCommitted(f.records, func(record *meridianv1.TransactionRecord) bool {
+			return hasKey(record, IndexAccount, sample.Actor) && GetPosition(record).Compare(*before) < 0
+		})
+		var entries []Entry
+		for before != nil {
+			listing, err := view.List(Selection{Index: IndexAccount, Key: sample.Actor, Before: *before, Limit: math.MaxInt, MayEndEarly: true, Accept: acceptAll})
+			if errors.Is(err, ErrArchiveUnavailable) && store.isDown {
+				store.isDown, partialCount = false, partialCount+min(len(entries), 1)
+				continue
+			}
+			requireNoError(t, err)
+			entries, before = append(entries, listing.Entries...), listing.Next
+		}
+		assertEntries(t, "List", entries, expected)
+		view.Close()
+	}
+	if partialCount < 10 {
+		t.Errorf("%d of 20 accounts got records during the outage, expected at least 10", partialCount)
+	}
+}

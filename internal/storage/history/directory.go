@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 const (
@@ -116,6 +117,17 @@ func (d directory) openFile(name string, options ...vfs.OpenOption) (vfs.File, e
 		return nil, classifyFileError(err)
 	}
 	return file, nil
+}
+
+// openSegment opens a segment for reads of whole pages.
+func (d directory) openSegment(number, pagesPerSegment uint64, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.openFile(makeSegmentName(number), options...)
+	if deferredFile, isDeferred := file.(diskio.DeferredFile); isDeferred {
+		deferredFile.SetSourceVerifier(func(pages []byte, offset int64) error {
+			return verifyPages(pages, number*pagesPerSegment+uint64(offset/pageBytes))
+		})
+	}
+	return file, err
 }
 
 // classifyFileError marks err as corruption if a path that must exist is missing.

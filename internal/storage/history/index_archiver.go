@@ -18,7 +18,7 @@ const (
 	archivedReadDivisor = 16
 )
 
-// indexArchiver moves the indexes of a log to a redundant archive. See journal/archived-indexes.md.
+// indexArchiver moves the indexes of a log to a redundant archive. See journal/design/archived-indexes.md.
 //
 // The leader merges its local runs into an archived run that continues the ArchiveManifest, and proposes it. It also merges
 // archived runs, so that their number grows with the logarithm of the log's size. No object is ever deleted or changed:

@@ -125,6 +125,10 @@ func (l *lister) endAtArchive(firstLocalPage uint64) bool {
 
 // endAfter keeps only the records after timestamp, which are known to be complete, and leaves the others to the next call.
 func (l *lister) endAfter(timestamp int64) {
+	if next := l.listing.Next; next != nil && next.Timestamp > timestamp {
+		// An earlier end has left later records unexamined.
+		return
+	}
 	l.listing.Entries = slices.DeleteFunc(l.listing.Entries, func(entry Entry) bool { return entry.Timestamp <= timestamp })
 	l.listing.Next = &Position{Timestamp: timestamp + 1}
 }

@@ -14,7 +14,7 @@ import (
 // A merge of two shards starts an empty log, whose predecessors are the logs of both shards and their own predecessors. A
 // predecessor gets no further record, and nothing of it is rewritten: it keeps its addresses, its indexes and its
 // ArchiveManifest, and moves to a redundant archive as any log does. Its files are in the directory of its successor, with a
-// prefix. See journal/history-predecessors.md.
+// prefix. See journal/design/history-predecessors.md.
 //
 // The generation of a merged log is above those of its predecessors. The logs that have one slot therefore have different
 // generations, and together hold each record of that slot once. Logs with other slots may have copies from before a split.

@@ -1,23 +1,28 @@
 package history
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 const (
-	requestGenerationCount = 8
-	// recentBytesPerKey makes about 1 in 2,000 lookups a false positive.
+	minRequestGenerationCount, maxRequestGenerationCount = 8, 128
+	// The number of generations grows while over 1/delayedKeyDivisor of the keys are older than half of them.
+	delayedKeyDivisor = 128
+	// recentBytesPerKey makes about 1 in 2,000 lookups in 8 generations a false positive.
 	recentBytesPerKey = 4
 )
 
 // recentRequests tells the apply queue that a request ID is new without a lock or a search, which
 // would miss the CPU's cache several times. It has no false negatives, and any doubt leads to the search.
 //
-// It remembers over 100,000 keys, so that requests that were delayed by seconds stay cheap:
-// a backlog must not slow down the shard that has to work it off.
+// It remembers over 100,000 keys, and up to 2 million as the delay of the requests grows: a backlog must not slow down the
+// shard that has to work it off. See journal/design/lasting-overload.md.
 type recentRequests struct {
 	// generations is in order of age, the newest first.
-	generations [requestGenerationCount]requestGeneration
-	// keyCount is the number of keys in the newest generation.
-	keyCount int
+	generations []requestGeneration
+	// keyCount is the number of keys in the newest generation, and delayedKeyCount that of those below the middle generation's maxKey.
+	keyCount, delayedKeyCount int
 	// maxForgottenKey is the highest time-ordered key of the log that may be in no generation.
 	maxForgottenKey atomic.Uint64
 }
@@ -32,18 +37,22 @@ type requestGeneration struct {
 
 // allocateGenerations gives each generation filterBytes, a length of a bloomFilter.
 func (r *recentRequests) allocateGenerations(filterBytes int) {
+	r.generations = make([]requestGeneration, minRequestGenerationCount)
 	for index := range r.generations {
 		r.generations[index] = requestGeneration{keys: make(bloomFilter, filterBytes), firstAddress: maxAddress}
 	}
 }
 
 func (r *recentRequests) isNew(key uint64) bool {
+	if !r.isRemembered(key) {
+		return false
+	}
 	for index := range r.generations {
 		if generation := &r.generations[index]; key <= generation.maxKey && generation.keys.mayContain(key) {
 			return false
 		}
 	}
-	return r.isRemembered(key)
+	return true
 }
 
 // isNewFrom reports that no record from address on has key.
@@ -69,16 +78,33 @@ func (r *recentRequests) forgetKeys(maxKey uint64) {
 }
 
 func (r *recentRequests) addKey(key uint64, address recordAddress) {
-	newest := &r.generations[0]
-	if r.keyCount++; r.keyCount*recentBytesPerKey > len(newest.keys) {
-		oldest := r.generations[requestGenerationCount-1]
-		copy(r.generations[1:], r.generations[:])
-		clear(oldest.keys)
-		*newest, r.keyCount = requestGeneration{keys: oldest.keys, firstAddress: address}, 1
-		r.forgetKeys(oldest.maxKey)
+	if (r.keyCount+1)*recentBytesPerKey > len(r.generations[0].keys) {
+		r.startGeneration()
 	}
+	if r.keyCount++; key < r.generations[len(r.generations)/2].maxKey {
+		r.delayedKeyCount++
+	}
+	newest := &r.generations[0]
 	if newest.firstAddress = min(newest.firstAddress, address); key < unorderedRequestBit {
 		newest.maxKey = max(newest.maxKey, key)
 	}
 	newest.keys.addKey(key)
+}
+
+// startGeneration adds an empty generation, and changes their number by at most one.
+func (r *recentRequests) startGeneration() {
+	keptCount := max(len(r.generations)-2, minRequestGenerationCount-1)
+	if r.delayedKeyCount*delayedKeyDivisor > r.keyCount {
+		keptCount = min(len(r.generations), maxRequestGenerationCount-1)
+	}
+	var keys bloomFilter
+	for _, forgotten := range r.generations[keptCount:] {
+		r.forgetKeys(forgotten.maxKey)
+		keys = forgotten.keys
+	}
+	if clear(keys); keys == nil {
+		keys = make(bloomFilter, len(r.generations[0].keys))
+	}
+	r.generations = slices.Insert(slices.Delete(r.generations, keptCount, len(r.generations)), 0, requestGeneration{keys: keys, firstAddress: maxAddress})
+	r.keyCount, r.delayedKeyCount = 0, 0
 }

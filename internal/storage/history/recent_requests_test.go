@@ -48,3 +48,33 @@ func TestRecentRequestsVouchOnlyForTheAddressesThatTheyCover(t *testing.T) {
 		t.Errorf("%d of %d new keys need a search, expected at most 1%%", doubtfulCount, keyCount)
 	}
 }
+
+// Every third request is from a backlog, whose age grows to half a minute and then ends.
+func TestRecentRequestsCoverAGrowingBacklog(t *testing.T) {
+	const backlogKeyCount, keysPerMillisecond = 1_200_000, 20
+	recent, random := new(recentRequests), rand.New(rand.NewPCG(1, 2))
+	recent.allocateGenerations(maxFilterBytes)
+	var keys []uint64
+	doubtfulCount := 0
+	for index := range uint64(2 * backlogKeyCount) {
+		milliseconds := index / keysPerMillisecond
+		if index < backlogKeyCount && index%3 == 0 {
+			milliseconds /= 2
+		}
+		key := (milliseconds+1)<<requestHashBits | random.Uint64N(1<<requestHashBits)
+		if !recent.isNew(key) {
+			doubtfulCount++
+		}
+		recent.addKey(key, recordAddress(index))
+		keys = append(keys, key)
+		if added := keys[random.IntN(len(keys))]; recent.isNew(added) {
+			t.Fatalf("key %x is new after it was added", added)
+		}
+	}
+	if doubtfulCount > backlogKeyCount/100 {
+		t.Errorf("%d of %d new keys need a search, expected at most 1%%", doubtfulCount, backlogKeyCount)
+	}
+	if len(recent.generations) != minRequestGenerationCount {
+		t.Errorf("%d generations after the backlog, expected %d", len(recent.generations), minRequestGenerationCount)
+	}
+}

@@ -22,7 +22,7 @@ const lookupAddressBits = 48
 //
 // Addresses are equal on all replicas and records never change, so it stays true everywhere. The leader finds it off the apply
 // queue, and logs it before the command. FindRequest then searches only the newest records, with the same result as a full
-// search, so no replica waits for a disk or the archive. See journal/request-id-lookups.md.
+// search, so no replica waits for a disk or the archive. See journal/design/request-id-lookups.md.
 type RequestLookup struct {
 	actor      uint64
 	requestID  command.RequestID

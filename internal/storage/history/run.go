@@ -13,6 +13,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 const (
@@ -128,7 +129,16 @@ func (r *run) readSummary() error {
 	if err := readExactly(r.file, block, end-size); err != nil {
 		return err
 	}
-	return r.decode(block, r.number)
+	if err := r.decode(block, r.number); err != nil {
+		return err
+	}
+	// All later reads are of whole nodes.
+	if file, isDeferred := r.file.(diskio.DeferredFile); isDeferred {
+		file.SetSourceVerifier(func(nodes []byte, offset int64) error {
+			return r.verifyNodeBlocks(nodes, uint32(offset/int64(r.nodeBytes)))
+		})
+	}
+	return nil
 }
 
 // readExactly fills buffer. A file that is too short is corrupt.
@@ -153,13 +163,21 @@ func (r *run) readNodes(buffer []byte, first uint32) (err error) {
 	} else if err = r.objects.readBytes(buffer, offset); err != nil {
 		return err
 	}
-	for offset := 0; err == nil && offset < len(buffer); offset += r.nodeBytes {
-		err = verifyBlock(buffer[offset:][:r.nodeBytes], r.getNodeSeed(first+uint32(offset/r.nodeBytes)))
+	if err == nil {
+		err = r.verifyNodeBlocks(buffer, first)
 	}
 	if err != nil {
 		return r.describeError(fmt.Errorf("from node %d: %w", first, err))
 	}
 	return nil
+}
+
+// verifyNodeBlocks checks the checksums of the nodes in buffer, which starts at the node first.
+func (r *run) verifyNodeBlocks(buffer []byte, first uint32) (err error) {
+	for offset := 0; err == nil && offset < len(buffer); offset += r.nodeBytes {
+		err = verifyBlock(buffer[offset:][:r.nodeBytes], r.getNodeSeed(first+uint32(offset/r.nodeBytes)))
+	}
+	return err
 }
 
 // describeError adds the run's name to err. All replicas share an archived run, so its damage is not that of a replica.

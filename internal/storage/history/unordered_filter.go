@@ -9,7 +9,7 @@ import (
 
 // A run with request IDs that are not ordered by time has a Bloom filter of their keys, in the nodes of indexRequestFilter.
 // All bits of a key are in one line, and the number of that line rises with the key. So the filter is written in one pass
-// over the sorted keys, and a lookup needs one block of it, whatever the size of the run. See journal/request-id-lookups.md.
+// over the sorted keys, and a lookup needs one block of it, whatever the size of the run. See journal/design/request-id-lookups.md.
 const (
 	filterLineBytes = 64
 	// filterKeysPerLine gives each key 16 bits, and makes about 1 in 1,100 lookups a false positive.

@@ -60,7 +60,7 @@ func makeObjectName(number uint64, digest []byte) string {
 
 // storeSegment returns the digest of a local segment, once it has read back an equal object.
 func (l *Log) storeSegment(number uint64) ([]byte, error) {
-	file, err := l.directory.openFile(makeSegmentName(number))
+	file, err := l.directory.openSegment(number, l.segments.pagesPerSegment)
 	if err != nil {
 		return nil, err
 	}

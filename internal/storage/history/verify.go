@@ -100,7 +100,7 @@ func (s *state) verifyFile(parent directory, file storedFile, buffer []byte) (er
 	case receiptSuffix:
 		_, err = parent.readReceipt(file.number)
 	default:
-		err = verifySegment(parent, file, file.number*s.pagesPerSegment, buffer)
+		err = verifySegment(parent, file, s.pagesPerSegment, buffer)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", file.getName(), err)
@@ -130,8 +130,8 @@ func (r *run) verifyNodes(buffer []byte) (err error) {
 	return err
 }
 
-func verifySegment(parent directory, segment storedFile, firstPage uint64, buffer []byte) error {
-	file, err := parent.openFile(segment.getName())
+func verifySegment(parent directory, segment storedFile, pagesPerSegment uint64, buffer []byte) error {
+	file, err := parent.openSegment(segment.number, pagesPerSegment)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func verifySegment(parent directory, segment storedFile, firstPage uint64, buffe
 	for first := uint64(0); err == nil && first < segment.pageCount; first += batchPageCount {
 		pages := buffer[:min(batchPageCount, segment.pageCount-first)*pageBytes]
 		if err = readExactly(file, pages, int64(first*pageBytes)); err == nil {
-			err = verifyPages(pages, firstPage+first)
+			err = verifyPages(pages, segment.number*pagesPerSegment+first)
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
@@ -57,9 +58,9 @@ type Scrubber struct {
 func (s *Scrubber) Run(ctx context.Context, options Options, listChecks func() []Check, logger *slog.Logger) {
 	files := directFS{vfs.Default, func(readBytes int) error {
 		s.ReadBytes.Add(uint64(readBytes))
-		return sleepFor(ctx, time.Duration(int64(readBytes)*int64(time.Second)/options.BytesPerSecond))
+		return monotonic.Sleep(ctx, time.Duration(int64(readBytes)*int64(time.Second)/options.BytesPerSecond))
 	}}
-	for options.BytesPerSecond > 0 && sleepFor(ctx, options.Interval) == nil {
+	for options.BytesPerSecond > 0 && monotonic.Sleep(ctx, options.Interval) == nil {
 		checks := listChecks()
 		// With a random order, a node that restarts during every pass still covers all files.
 		for _, index := range rand.Perm(len(checks)) {
@@ -74,12 +75,4 @@ func (s *Scrubber) Run(ctx context.Context, options Options, listChecks func() [
 		}
 		s.PassCount.Add(1)
 	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
-// The tuning of Pebble. journal/storage.md has the measurements.
+// The tuning of Pebble. journal/design/storage.md has the measurements.
 const (
 	// Every checkpoint spans the whole key range and adds one L0 sublevel. Pebble compacts L0 at half
 	// of this threshold, so 8 checkpoints share one rewrite of the level below.
@@ -37,7 +37,8 @@ type Options struct {
 	Directory string
 	// Cache is shared by the stores of a node. With nil, the store has a small cache of its own.
 	Cache *Cache
-	// IsBrief disables compactions, for a store that is closed again at once. Close would wait for one.
+	// IsBrief is for a store that is closed again at once, and is discarded after a crash before that. Its commits are durable only
+	// after Close, and it has no compactions, for which Close would wait.
 	IsBrief bool
 	// Maintenance paces the compactions. With nil they run at full speed.
 	Maintenance *pacing.Budget

@@ -2,6 +2,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
-	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 // stagingFileName is the table that is being written for ingestion. A crash may leave it behind.
@@ -30,6 +30,7 @@ type Store struct {
 	reader
 	database      *pebble.DB
 	files         *pacedFiles
+	syncs         *deferredSyncFiles
 	options       Options
 	writerOptions sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
@@ -46,7 +47,11 @@ type Store struct {
 // Open opens the store in options.Directory, or creates an empty one. The error wraps platform.ErrCorrupt if a
 // file is missing, has a wrong size, or is a damaged manifest.
 func Open(options Options) (*Store, error) {
-	files, iterators := &pacedFiles{FS: manifestFiles{options.FS}, budget: options.Maintenance}, new(iteratorPool)
+	syncs := &deferredSyncFiles{FS: options.FS}
+	if options.IsBrief {
+		syncs.deferSyncs(options.Directory)
+	}
+	files, iterators := &pacedFiles{FS: manifestFiles{syncs}, budget: options.Maintenance}, new(iteratorPool)
 	pebbleOptions := makePebbleOptions(options)
 	gate := newCompactionGate()
 	pebbleOptions.FS, pebbleOptions.Experimental.CompactionScheduler = files, gate
@@ -77,6 +82,7 @@ func Open(options Options) (*Store, error) {
 	store := &Store{
 		reader:          reader{source: database, options: options, iterators: iterators},
 		files:           files,
+		syncs:           syncs,
 		database:        database,
 		options:         options,
 		committedNumber: committedNumber,
@@ -158,13 +164,12 @@ func (s *Store) Export(directory string) error {
 	s.ingestMutex.Lock()
 	committedNumber := s.committedNumber
 	s.ingestMutex.Unlock()
+	s.syncs.deferSyncs(directory)
 	err := s.database.Checkpoint(directory)
 	if err == nil && committedNumber != 0 {
 		err = createCommitMarker(s.options.FS, directory, committedNumber)
 	}
-	if err == nil {
-		err = wal.SyncDirectory(s.options.FS, directory)
-	}
+	err = cmp.Or(err, s.syncs.syncDirectory(directory))
 	return wrapError("export to", directory, s.options.classifyFileError(err))
 }
 
@@ -182,7 +187,11 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	s.closeMutex.Unlock()
 	s.files.urgency.Store(pacing.MaxUrgency)
-	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
+	err := errors.Join(s.iterators.invalidate(), s.database.Close())
+	if err == nil && s.options.IsBrief {
+		err = s.syncs.syncDirectory(s.options.Directory)
+	}
+	return wrapError("close", s.options.Directory, err)
 }
 
 // Snapshot is a rows.Reader of the store's content at one instant. No state depends on its reads, so one that meets

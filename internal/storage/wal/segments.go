@@ -25,7 +25,7 @@ const (
 	freeSpaceDivisor = 16
 	zeroFillBytes    = 256 << 10
 	// A log that grows faster than maxZeroFillBytesPerSecond gets segments that are only allocated. Their first use makes each
-	// sync half as slow again, but zeros would double the bytes that the disk takes. See journal/log-segment-allocation.md.
+	// sync half as slow again, but zeros would double the bytes that the disk takes. See journal/design/log-segment-allocation.md.
 	maxZeroFillBytesPerSecond = 24 << 20
 )
 

@@ -123,7 +123,7 @@ func requireRefusalOfMixedReleases(t *testing.T, cluster *localcluster.Cluster, 
 }
 
 // rollingReleases lists the released commits from which this one can be installed node by node.
-var rollingReleases = []string{"3ff4562", "1093685"}
+var rollingReleases = []string{"3ff4562", "1093685", "57a4dd7e"}
 
 func TestRollingUpgradeFromEachReleaseKeepsEveryPromise(t *testing.T) {
 	for _, commit := range rollingReleases {
@@ -175,8 +175,8 @@ func TestRandomTrafficAcrossUpgradeFromSecondReleaseKeepsEveryPromise(t *testing
 
 var answerTimePattern = regexp.MustCompile(`answered (\d+)`)
 
-// isSecondReleaseBug reports whether violation is one of that release's two rare wrong answers (journal/early-replies.md,
-// journal/joined-calls-and-closures.md), in a call that was answered before upgradeTime. The checker is right to report those.
+// isSecondReleaseBug reports whether violation is one of that release's two rare wrong answers (journal/bugs/early-replies.md,
+// journal/bugs/joined-calls-and-closures.md), in a call that was answered before upgradeTime. The checker is right to report those.
 func isSecondReleaseBug(violation checker.Violation, upgradeTime time.Time) bool {
 	match := answerTimePattern.FindStringSubmatch(violation.Evidence)
 	if match == nil {

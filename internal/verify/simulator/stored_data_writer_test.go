@@ -175,6 +175,9 @@ func (l *ledgerSystem) recordRun(t *testing.T, run func()) (recorded storeddata.
 	for _, record := range l.feed.records {
 		for _, effect := range record.Effects {
 			accounts[effect.Account], commodities[effect.Commodity] = true, true
+			if book := (storeddata.Book{Market: effect.Market, Commodity: effect.Commodity}); book.Market != 0 && !slices.Contains(recorded.RegionalBooks, book) {
+				recorded.RegionalBooks = append(recorded.RegionalBooks, book)
+			}
 		}
 	}
 	delete(accounts, 0)

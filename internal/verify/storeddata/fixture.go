@@ -16,12 +16,12 @@ import (
 )
 
 // ReleasedVersions has the version of the log entries of each release, which names the files of its data.
-var ReleasedVersions = []byte{2, 3, 4, 5, 6}
+var ReleasedVersions = []byte{2, 3, 4, 5, 6, 7}
 
 // Log holds the committed entries of one shard.
 type Log struct {
 	Shard uint32
-	// Genesis is empty for the child of a split.
+	// Genesis is empty for the child of a split or of a merge.
 	Genesis []byte
 	Entries []Entry
 }
@@ -37,7 +37,12 @@ type Run struct {
 	Logs        []Log
 	Accounts    []uint64
 	Commodities []uint32
+	// RegionalBooks is empty before entry version 7.
+	RegionalBooks []Book
 }
+
+// Book names a book.
+type Book struct{ Market, Commodity uint32 }
 
 // Exchange is an encoded request, and the encoded response that every repeat of it must get.
 type Exchange struct{ Request, Response []byte }
@@ -150,7 +155,7 @@ func NewAccountRead(account uint64) *meridianv1.Request {
 }
 
 // NewBookRead returns a read of the levels and candles of a book, and of the orders and the payable of account.
-func NewBookRead(commodity uint32, account uint64) *meridianv1.Request {
-	query := &meridianv1.BookQuery{Commodity: commodity, Account: account, Depth: 100, CandleCount: 240}
+func NewBookRead(book Book, account uint64) *meridianv1.Request {
+	query := &meridianv1.BookQuery{Market: book.Market, Commodity: book.Commodity, Account: account, Depth: 100, CandleCount: 240}
 	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Book: query}}}
 }

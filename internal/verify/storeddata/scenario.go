@@ -34,6 +34,9 @@ const (
 	expiringOrderCount = 3100
 )
 
+// regionalMarkets has the lowest and the highest ID of a regional market.
+var regionalMarkets = []uint32{1, 2_000_000_000}
+
 func (s *Scenario) newRequestID() []byte {
 	s.requestCount++
 	return binary.BigEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.Base), s.requestCount)
@@ -62,10 +65,13 @@ func (s *Scenario) ListReads() (reads []*meridianv1.Request) {
 	for account := s.Base; account < s.Base+accountCount; account++ {
 		reads = append(reads, NewAccountRead(account))
 		for index := range uint64(commodityCount) {
-			reads = append(reads, NewBookRead(uint32(s.Base+index), account))
+			reads = append(reads, NewBookRead(Book{Commodity: uint32(s.Base + index)}, account))
+		}
+		for _, market := range regionalMarkets {
+			reads = append(reads, NewBookRead(Book{market, uint32(s.Base)}, account))
 		}
 	}
-	return reads
+	return append(reads, client.NewRead(&meridianv1.BookQuery{Commodity: uint32(s.Base), MarketLimit: 10}))
 }
 
 // RunServiceActions sends the requests that need no session.
@@ -82,6 +88,9 @@ func (s *Scenario) RunServiceActions() {
 	for account := s.Base + 6; account < s.Base+9; account++ {
 		s.tradeChangedContainer(account, account+3)
 		s.closeRequests(account, account+1)
+	}
+	for index, market := range regionalMarkets {
+		s.tradeInRegionalMarket(Book{market, uint32(s.Base)}, s.Base+9+uint64(index), s.Base+11)
 	}
 	s.Sleep(time.Second)
 }
@@ -120,6 +129,22 @@ func (s *Scenario) tradeWithFrozenAccount(commodity uint32, maker, taker uint64)
 	s.placeOrder(taker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1000, Quantity: 5, ItemId: takerGoods})
 	s.placeOrder(taker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 2000, Quantity: 7})
 	s.commitTransaction(nil, newTransaction(maker).Pay(maker, taker, currency, 1))
+}
+
+// tradeInRegionalMarket leaves maker with an amended bid and a partly filled ask, after it has cancelled another order.
+func (s *Scenario) tradeInRegionalMarket(book Book, maker, taker uint64) {
+	goods, _ := s.mintGoods(maker, book.Commodity)
+	placeOrder := func(account uint64, side meridianv1.Side, price, quantity int64, itemID uint64) (orderID uint64) {
+		order := &meridianv1.PlaceOrder{Market: book.Market, Commodity: book.Commodity, Side: side, Price: price, Quantity: quantity, ItemId: itemID}
+		return s.placeOrder(account, order).Action.Order.OrderId
+	}
+	placeOrder(maker, meridianv1.Side_SIDE_SELL, 500, 30, goods)
+	amendedID, cancelledID := placeOrder(maker, meridianv1.Side_SIDE_BUY, 400, 20, 0), placeOrder(maker, meridianv1.Side_SIDE_BUY, 300, 10, 0)
+	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: maker}, &meridianv1.AmendOrder{
+		Market: book.Market, Commodity: book.Commodity, OrderId: amendedID, Price: 400, Quantity: 15,
+	}))
+	s.sendAction(nil, client.NewCancelOrdersInMarket(client.Party{Account: maker}, book.Market, book.Commodity, cancelledID))
+	placeOrder(taker, meridianv1.Side_SIDE_BUY, 2000, 8, 0)
 }
 
 // TradeAsOperator places and amends an order of a frozen account through execute, which has an operator's

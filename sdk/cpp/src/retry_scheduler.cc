@@ -11,6 +11,8 @@ constexpr Duration kBatchDelay = 75ms;
 constexpr Duration kMaxSessionBackoff = 200ms;
 // The age of a call that no ordinary change of leader explains.
 constexpr Duration kMinBacklogAge = 1500ms;
+// The least retry_after_ms of a refusal by a node's queue, which holds seconds of work.
+constexpr Duration kQueueRetryDelay = 500ms;
 // The calls in flight from the backlog are at most kMinBacklogWindow, plus its peak size over kBacklogWindowDivisor.
 constexpr std::size_t kMinBacklogWindow = 16, kBacklogWindowDivisor = 16;
 
@@ -55,20 +57,20 @@ Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) 
   if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[get_group(call)] = true;
   const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
   call.state = CallState::kAwaitingRetry;
-  if (!add_to_backlog(call, now, retry_time)) {
+  if (!add_to_backlog(call, now, retry_time, retry_after)) {
     (is_retry_free(call) ? free_retries_ : budgeted_retries_).add_entry(call, retry_time);
   }
   return retry_time;
 }
 
-// That includes an overload while the backlog lasts, so that the calls which it displaces keep their order too.
-bool RetryScheduler::is_delayed_by_outage(const Call& call, Time now) const {
-  return call.last_code == v1::CODE_NO_QUORUM ||
-         (now - call.submit_time >= kMinBacklogAge && (call.last_code != v1::CODE_OVERLOADED || !is_backlog_empty()));
+// That includes an old call that a node's queue has refused, and any overload while the backlog lasts.
+bool RetryScheduler::should_hold(const Call& call, Time now, Duration retry_after) const {
+  const bool is_brief_overload = call.last_code == v1::CODE_OVERLOADED && retry_after < kQueueRetryDelay && is_backlog_empty();
+  return call.last_code == v1::CODE_NO_QUORUM || (now - call.submit_time >= kMinBacklogAge && !is_brief_overload);
 }
 
-bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time) {
-  if (call.backlog_end_time == Time() && call.kind != CallKind::kSession && is_delayed_by_outage(call, now)) {
+bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time, Duration retry_after) {
+  if (call.backlog_end_time == Time() && call.kind != CallKind::kSession && should_hold(call, now, retry_after)) {
     call.backlog_end_time = now + (call.deadline - now) / 4 * 3;
   }
   if (retry_time >= call.backlog_end_time) return false;

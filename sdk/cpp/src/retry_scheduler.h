@@ -35,7 +35,7 @@ class RetryScheduler {
   // Takes a call whose attempt got a 2xx code, and returns the time at which to call queue_due_retries.
   Time schedule_retry(Call& call, Time now, Duration retry_after);
   // Makes the call await a retry at retry_time, if it belongs in the backlog.
-  bool add_to_backlog(Call& call, Time now, Time retry_time);
+  bool add_to_backlog(Call& call, Time now, Time retry_time, Duration retry_after = {});
   // Counts a response without a 2xx code.
   void add_answer(const Call& call);
   // Queues the retries that should not wait for a batch, and returns the time at which to call it again.
@@ -65,7 +65,7 @@ class RetryScheduler {
   static std::size_t get_group(const Call& call) { return std::min(call.slot, kSlotCount - 1) * kGroupCount / kSlotCount; }
   std::size_t get_backlog_size() const { return backlog_.entry_count + backlog_by_age_.entry_count; }
   bool is_backlog_empty() const { return get_backlog_size() + table_.get_deferred_count() == 0; }
-  bool is_delayed_by_outage(const Call& call, Time now) const;
+  bool should_hold(const Call& call, Time now, Duration retry_after) const;
   // Returns the group whose first entry is next, and that entry. retries is not empty.
   std::pair<std::size_t, Entry> find_next_entry(const Queue& retries, Time now) const;
   // Returns null if entry is obsolete.

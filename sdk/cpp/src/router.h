@@ -25,7 +25,7 @@ struct Leader {
 
 // Sends the first attempt of a call straight to the leader of its shard, while the round trip between the nodes is significant
 // and no node reports that it is busy. Retries and session calls use the home link, whose failover is therefore all that a call
-// depends on. See journal/routing.md.
+// depends on. See journal/design/routing.md.
 class Router {
  public:
   // listener gets the events of the direct links.

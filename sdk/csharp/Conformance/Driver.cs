@@ -21,7 +21,7 @@ namespace Meridian.Conformance
         {
             if (arguments.FirstOrDefault() == "--test") new ClientTests(arguments[1], ulong.Parse(arguments[2], null)).RunTests();
             else RunCommands();
-            // Mono 6.8 can hang on a return from Main just after any use of the thread pool (journal/engine-sdks.md).
+            // Mono 6.8 can hang on a return from Main just after any use of the thread pool (journal/design/engine-sdks.md).
             Environment.Exit(0);
         }
 

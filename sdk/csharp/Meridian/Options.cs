@@ -58,7 +58,7 @@ namespace Meridian
 
         /// <summary>
         /// Lets the session open while a shard is down, although the location's earlier sessions may still commit there.
-        /// It is off by default, because the old process could then still act (journal/session-fences.md).
+        /// It is off by default, because the old process could then still act (journal/design/session-fences.md).
         /// </summary>
         public bool AcceptPartialFence { get; set; }
 

@@ -65,10 +65,10 @@ func (t *IDTable[V]) Get(id ID) (value V) {
 	return t.slots[t.findSlot(id, id.Hash()|occupiedBit)].value
 }
 
-// Prefetch starts to load the slot at which a search for id begins.
+// Prefetch starts to load the slot at which a search for id begins, and the next.
 func (t *IDTable[V]) Prefetch(id ID) {
 	if len(t.slots) > 0 {
-		cpucache.PrefetchLine(&t.slots[id.Hash()&uint64(len(t.slots)-1)].value)
+		cpucache.PrefetchCapacity(t.slots[id.Hash()&uint64(len(t.slots)-1):], 2)
 	}
 }
 

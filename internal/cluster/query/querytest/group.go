@@ -78,3 +78,5 @@ func (g *group) close() {
 	<-closed
 	g.queue.Close()
 }
+
+func (*group) SetUrgent(bool) {}

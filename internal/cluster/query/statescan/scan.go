@@ -1,5 +1,5 @@
 // Package statescan reads a shard's accounts and orders as of a timestamp after one of its checkpoints. It holds nothing that an
-// action needs: it corrects the rows of the checkpoint with the history. See journal/state-export.md.
+// action needs: it corrects the rows of the checkpoint with the history. See journal/design/state-export.md.
 package statescan
 
 import (

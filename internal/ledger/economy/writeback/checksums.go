@@ -24,6 +24,9 @@ func (s *State) HasChecksum(hash uint64) bool { return s.checksum == uint16(hash
 // A checkpoint writes such a row only if it still has that hash, and otherwise panics with rows.MemoryDamage.
 func (t *Tracker[Memory]) SealRows() (hashSum uint64) {
 	for _, address := range t.open.addresses {
+		t.table.PrefetchRow(address, 0)
+	}
+	for _, address := range t.open.addresses {
 		hashSum += t.table.SealRow(address)
 	}
 	for _, entry := range t.open.rows {

@@ -626,7 +626,7 @@
   original: "if err := w.commit(); err != nil {\n\t\t\treturn 0, err"
   mutated: "if err := error(nil); err != nil {\n\t\t\treturn 0, err"
 - name: deletion-ignores-the-epoch
-  test: TestPausedWriterDamagesNothing
+  test: TestDelayedDeletionSparesTheParentOfALaterWriter
   file: internal/server/backup/garbage.go
   original: "if err := r.verifyEpoch(c); err != nil {"
   mutated: "if err := error(nil); err != nil {"
@@ -696,9 +696,9 @@
 - name: leader-outvotes-without-a-quorum
   expected_violation: "undamaged node"
   target: ledger
-  file: internal/cluster/replica/digests.go
-  original: "own, majorityValue := self.digests.reported.find(digest.Index), g.findMajorityValue(digest.Index)"
-  mutated: "own := self.digests.reported.find(digest.Index); majorityValue := own.Value"
+  file: internal/cluster/replica/digest_tally.go
+  original: "majorityValue = findMajorityValue(members, current, digest.Index)"
+  mutated: "majorityValue = own.Value"
 - name: snapshot-of-unconfirmed-state
   test: TestCopiesWaitForTheOtherReplicas
   file: internal/cluster/shardserver/checkpoint.go
@@ -841,7 +841,7 @@
 - name: first-node-marks-any-directory
   test: TestOnlyANewArchiveStartsInADirectoryWithoutAMarker
   file: internal/storage/archive/mounted_directory.go
-  original: "case startsArchive:"
+  original: "case startsArchive && !a.directory.isRedundant:"
   mutated: "case true:"
 - name: stale-credential-list
   test: TestLaggingNodeListsEveryCommittedChange

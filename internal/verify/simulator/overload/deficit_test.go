@@ -89,3 +89,19 @@ func TestFloodOfSeveralConnectionsDelaysNoLightOne(t *testing.T) {
 	expectAtMost(t, "the p99 of the wait in the gateway", players.Results.QueueDelays.GetPercentile(99), 2*tickInterval)
 	expectAtMost(t, "the number of refusals", players.Results.RefusedCount, 0)
 }
+
+// The deficit outlasts the wait in the queue, so calls are refused. In arrival order, the longest wait would be 4 s.
+func TestRefusedCallsDoNotWaitForTheWholeBacklog(t *testing.T) {
+	t.Parallel()
+	const rate, duration = 2 * normalRate, 12 * time.Second
+	s := NewSimulation(20, 1.25*rate, loopbackLatency)
+	groups := addSkewedPlayers(s, rate, time.Minute)
+	s.RunFor(3 * time.Second)
+	s.Cluster.Capacity = 0.75 * rate
+	measureFor(s, duration, groups...)
+	s.Cluster.Capacity = 1.25 * rate
+	s.RunFor(duration + 2*time.Second)
+	for _, group := range groups {
+		expectAtMost(t, "the longest wait", group.Results.Latencies.GetPercentile(100), duration)
+	}
+}

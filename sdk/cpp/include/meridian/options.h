@@ -35,7 +35,7 @@ struct Options {
   std::size_t max_pending_bytes = 64 << 20;
   RetryPolicy retry{};
   // Runs first on the I/O thread, where the game may set its name, affinity and priority. On a saturated Linux host, the policy
-  // SCHED_BATCH keeps that thread from preempting the tick when flush wakes it (journal/cpp-sdk.md).
+  // SCHED_BATCH keeps that thread from preempting the tick when flush wakes it (journal/design/cpp-sdk.md).
   std::function<void()> on_io_thread_start{};
 };
 

@@ -29,7 +29,7 @@ struct SessionOptions {
   std::chrono::milliseconds timeout{10'000};
   // Lets the session open while a shard is down, although the location's earlier sessions may still commit there. The result's
   // unconfirmed_shards names such shards. It is off by default, because the old process could then still act
-  // (journal/session-fences.md).
+  // (journal/design/session-fences.md).
   bool accept_partial_fence = false;
   // Runs once for a lease that is stale, and before the handler of any action that the ledger refuses for it. The instance must
   // stop using the account's items.

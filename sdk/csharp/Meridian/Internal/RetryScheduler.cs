@@ -41,6 +41,8 @@ namespace Meridian.Internal
         private const double MaxSessionBackoff = 200;
         // The age of a call that no ordinary change of leader explains.
         private const double MinBacklogAge = 1500;
+        // The least retry_after_ms of a refusal by a node's queue, which holds seconds of work.
+        private const double QueueRetryDelay = 500;
         // The calls in flight from the backlog are at most MinBacklogWindow, plus its peak size over BacklogWindowDivisor.
         private const int MinBacklogWindow = 16, BacklogWindowDivisor = 16;
 
@@ -69,21 +71,21 @@ namespace Meridian.Internal
             double backoff = Clock.ComputeBackoff(_options.MinBackoff.TotalMilliseconds, _options.MaxBackoff.TotalMilliseconds, call.AttemptCount);
             if (call.Kind == CallKind.Session) backoff = Math.Min(backoff, MaxSessionBackoff);
             _isFailing[call.Group] |= call.LastCode != V1.Code.Unavailable;
-            double retryTime = now + Clock.AddJitter(Math.Max(backoff, call.LastRefusal!.Error!.RetryAfterMs));
+            double retryAfter = call.LastRefusal!.Error!.RetryAfterMs, retryTime = now + Clock.AddJitter(Math.Max(backoff, retryAfter));
             _table.EndAttempt(call, CallState.AwaitingRetry);
             // Session calls, and the first retries after a change of leader, need no token.
             bool isFree = call.Kind == CallKind.Session || call.AttemptCount <= 2 && call.LastCode == V1.Code.Unavailable;
-            if (!AddToBacklog(call, now, retryTime)) (isFree ? _freeRetries : _budgetedRetries).AddEntry(call, retryTime);
+            if (!AddToBacklog(call, now, retryTime, retryAfter)) (isFree ? _freeRetries : _budgetedRetries).AddEntry(call, retryTime);
             return retryTime;
         }
 
         /// <summary>Makes the call await a retry at <paramref name="retryTime"/>, if it belongs in the backlog.</summary>
-        public bool AddToBacklog(Call call, double now, double retryTime)
+        public bool AddToBacklog(Call call, double now, double retryTime, double retryAfter = 0)
         {
-            // That includes an overload while the backlog lasts, so that the calls which it displaces keep their order too.
-            bool isDelayedByOutage = call.LastCode == V1.Code.NoQuorum ||
-                now - call.SubmitTime >= MinBacklogAge && (call.LastCode != V1.Code.Overloaded || !IsBacklogEmpty);
-            if (call.BacklogEndTime == Clock.LongAgo && call.Kind != CallKind.Session && isDelayedByOutage) call.BacklogEndTime = now + 0.75 * (call.Deadline - now);
+            // That includes an old call that a node's queue has refused, and any overload while the backlog lasts, so that those keep their order too.
+            bool shouldHold = call.LastCode == V1.Code.NoQuorum ||
+                now - call.SubmitTime >= MinBacklogAge && (call.LastCode != V1.Code.Overloaded || retryAfter >= QueueRetryDelay || !IsBacklogEmpty);
+            if (call.BacklogEndTime == Clock.LongAgo && call.Kind != CallKind.Session && shouldHold) call.BacklogEndTime = now + 0.75 * (call.Deadline - now);
             if (retryTime >= call.BacklogEndTime) return false;
             _table.EndAttempt(call, CallState.AwaitingRetry);
             if (IsBacklogEmpty) _backlogPeakCount = 0;

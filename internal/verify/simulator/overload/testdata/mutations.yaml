@@ -309,3 +309,23 @@
   file: internal/base/retry/backlog.go
   original: "first.time = state.submitTime"
   mutated: "_ = state"
+- name: refused-calls-join-the-backlog
+  test: TestRefusedCallsDoNotWaitForTheWholeBacklog
+  file: internal/base/retry/backlog.go
+  original: "delayed.retryAfter >= queueRetryDelay || "
+  mutated: ""
+- name: late-start
+  test: TestQueuedRequestThatWouldTimeOutDoesNotStart
+  file: internal/server/admission/queue.go
+  original: " || first.isTooLate(now, c.limiter.getRecentLatency())"
+  mutated: ""
+- name: deferred-requests-are-shared
+  test: TestFloodOfSeveralConnectionsDelaysNoLightOne
+  file: internal/server/admission/queue.go
+  original: "connection.findObstacle(&request.Ticket, 0) != noLane"
+  mutated: "false"
+- name: deferred-requests-count-as-old
+  test: TestFloodOfSeveralConnectionsDelaysNoLightOne
+  file: internal/server/admission/queue.go
+  original: "request.Ticket.isInAgeShare = true"
+  mutated: ""

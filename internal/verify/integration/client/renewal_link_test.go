@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
@@ -32,12 +35,19 @@ func answerRenewalsUntilCall(node *gatewaytest.Node) *gatewaytest.Call {
 // startLargeRead makes node answer a read with 5 MiB.
 func startLargeRead(t *testing.T, ledger *client.Client, node *gatewaytest.Node) gatewaytest.Results {
 	results := gatewaytest.Submit(t, ledger, newLargeRead())
-	answerRenewalsUntilCall(node).Answer(newLargeResponse())
+	sendLargeResponse(answerRenewalsUntilCall(node))
 	return results
 }
 
 func newLargeRead() *meridianv1.Request {
 	return client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000})
+}
+
+// largeResponse is encoded before any test. Under -race on a busy machine that can take longer than a renewal's timeout.
+var largeResponse, _ = newLargeResponse().MarshalVT()
+
+func sendLargeResponse(call *gatewaytest.Call) {
+	call.Sink.DeliverReply(call.Token, routing.StatusAnswered, largeResponse)
 }
 
 func newLargeResponse() *meridianv1.Response {
@@ -78,6 +88,37 @@ func TestRenewalsDoNotAbortLargeResponse(t *testing.T) {
 		checkOnlyRenewalsArrive(t, cluster.Nodes[1])
 		results.Expect(t, client.OutcomeCommitted, codeOK)
 	})
+}
+
+func TestRenewalsDoNotAbortLargeResponseThatBeginsDuringTheDial(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		released, release := context.WithCancel(t.Context())
+		defer release()
+		homeProxy, otherProxy := slowProxy{}, slowProxy{released: released.Done()}
+		cluster := startCluster(t, 2)
+		cluster.Nodes[1].Address = otherProxy.start(t, cluster.Nodes[1].Address)
+		ledger := dialWithSession(t, cluster, homeProxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop})
+		earlierConnectionCount := otherProxy.connectionCount.Load()
+		results := gatewaytest.Submit(t, ledger, newLargeRead())
+		call := answerRenewalsUntilCall(cluster.Nodes[0])
+		waitForCount(t, "connectionCount", &otherProxy.connectionCount, earlierConnectionCount+1)
+		sendLargeResponse(call)
+		waitForCount(t, "downloadedBytes", &homeProxy.downloadedBytes, 256<<10)
+		release()
+		checkOnlyRenewalsArrive(t, cluster.Nodes[1])
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
+
+func waitForCount(t *testing.T, name string, counter *atomic.Int64, minCount int64) {
+	t.Helper()
+	for deadline := time.Now().Add(gatewaytest.Timeout); counter.Load() < minCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%s is %d after %v, expected at least %d", name, counter.Load(), gatewaytest.Timeout, minCount)
+		}
+	}
 }
 
 func TestRenewalsDoNotAbortLargeRequest(t *testing.T) {
@@ -158,7 +199,7 @@ func TestSecondLargeResponseDoesNotPreventNodeChange(t *testing.T) {
 		secondCall := answerRenewalsUntilCall(cluster.Nodes[0])
 		firstResults := startLargeRead(t, ledger, cluster.Nodes[0])
 		receiveRenewal(t, cluster.Nodes[1]).Answer(&meridianv1.Response{})
-		secondCall.Answer(newLargeResponse())
+		sendLargeResponse(secondCall)
 		answerCallsUntilResult(cluster.Nodes[1], secondResults)
 		if result := firstResults.Expect(t, client.OutcomeCommitted, codeOK); result.AttemptCount != 1 {
 			t.Errorf("AttemptCount of the first read is %d, expected 1", result.AttemptCount)

@@ -38,6 +38,10 @@ type slowProxy struct {
 	uploadDelay time.Duration
 	// downloadLimitBytes, unless 0, is the size after which a connection passes back nothing more.
 	downloadLimitBytes int
+	// downloadedBytes counts what all connections have passed back.
+	downloadedBytes atomic.Int64
+	// released, unless nil, delays each connection until it is closed.
+	released <-chan struct{}
 }
 
 // start returns the address at which the proxy forwards to address.
@@ -49,6 +53,9 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 	t.Cleanup(func() { listener.Close() })
 	forward := func(downstream net.Conn, number int64) {
 		defer downstream.Close()
+		if p.released != nil {
+			<-p.released
+		}
 		upstream, err := net.Dial("tcp", address)
 		if err != nil {
 			return
@@ -64,6 +71,7 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 			if byteCount, err = upstream.Read(buffer); err == nil && number > p.stalledCount.Load() {
 				if totalBytes += byteCount; p.downloadLimitBytes == 0 || totalBytes <= p.downloadLimitBytes {
 					_, err = downstream.Write(buffer[:byteCount])
+					p.downloadedBytes.Add(int64(byteCount))
 				}
 			}
 		}

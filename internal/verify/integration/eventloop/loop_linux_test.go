@@ -35,9 +35,15 @@ type echoHandler struct {
 	connection       *eventloop.Connection
 	readErrors       chan error
 	writable, closed chan struct{}
+	// onFrame, if it is not nil, replaces the echo.
+	onFrame func()
 }
 
 func (h *echoHandler) HandleFrame(frame []byte) {
+	if h.onFrame != nil {
+		h.onFrame()
+		return
+	}
 	if string(frame) == "pause" {
 		h.connection.PauseReading()
 	}
@@ -72,6 +78,8 @@ type echoServer struct {
 	loop                       *eventloop.Loop
 	listener                   net.Listener
 	serverConfig, clientConfig *tls.Config
+	// onFrame is that of each new echoHandler.
+	onFrame func()
 }
 
 // peer is the blocking end of a connection whose other end has handler.
@@ -111,7 +119,7 @@ func (s *echoServer) connectPeer(earlyFrames ...string) *peer {
 	sender.Wait()
 	p.handler = &echoHandler{
 		connection: mustSucceed(s.loop.Attach(socket, tlsConnection, stream)),
-		readErrors: make(chan error, 1), writable: make(chan struct{}, 1<<16), closed: make(chan struct{}),
+		readErrors: make(chan error, 1), writable: make(chan struct{}, 1<<16), closed: make(chan struct{}), onFrame: s.onFrame,
 	}
 	p.handler.connection.Start(p.handler)
 	gatewaytest.Receive(s.t, p.handler.writable)
