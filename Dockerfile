@@ -2,9 +2,6 @@
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
-COPY api/go.mod api/
-COPY client/go.mod client/
-COPY internal/base/go.mod internal/base/
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /image/usr/local/bin/meridian ./cmd/meridian \

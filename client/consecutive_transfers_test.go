@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestKnownIssueConsecutiveLargeTransferIsRestarted(t *testing.T) {

@@ -75,7 +75,7 @@ The suite does not run each contract through each SDK. It requires every step to
 
 ## Why the Go SDK was not a module of its own
 
-A [later decision](go-modules.md) reversed this.
+A [later attempt](go-modules.md) built the modules, and was removed before its release.
 
 One module with both `api` and `client` under their import paths must be rooted at the repository, so the server would become the nested one. The alternative is three nested modules: `api`, `client` and `internal/base`.
 In a trial of that, `./...` matched 76 of 104 packages, so the usual test, vet and lint commands would silently skip the SDK. Without a workspace file the server needs `replace` directives, which `go install` of a version refuses,

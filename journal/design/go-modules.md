@@ -26,3 +26,6 @@ unchanged, to `internal/verify/integration`, and `knownissue` to `internal/base`
 
 **What it costs.** A `go.mod` that replaces only the root module no longer builds, since a dependency's `replace` directives are ignored. The modules require each other at the placeholder `v0.0.0`.
 For `go get` to work without a checkout, a release must put its version there and tag `api/vX`, `client/vX` and `internal/base/vX`. `go install` of a version of `cmd/meridian` refuses the directives: it is installed from a checkout, as the README says.
+
+**Removed before its release.** The modules are in 7e4cd7d5. They fixed no bug, and every program that followed the released docs stopped building until it had three `replace` lines.
+So the repository is one module again, and the SDK's tests are back beside its code.

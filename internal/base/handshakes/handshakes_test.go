@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestKnownIssueConnectionThatStallsAfterItsFirstMessageDelaysTheNext(t *testing.T) {

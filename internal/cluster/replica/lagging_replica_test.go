@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestOnlyIntactMachineCatchesUpFromTheLogOfAFormerFollower(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // truncateLogs writes enough values that no log reaches back to the creation of the group.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // Nodes 2 and 3 cannot tell this from the case in which node 3 has an old disk, and only node 1 has an acknowledged value.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestQueriesAndReadsLeaveTheSlotsOfActions(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // startWithLineage starts a node with history. isRefused is set once a peer has refused it.

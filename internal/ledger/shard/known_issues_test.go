@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // checkFinalResponse returns an error if the response of waiter has a 2xx code.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // sharedID is a service's payment whose request ID an instance has used for a checkout.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestLimitInitialInstanceCredentialHasNoLimits(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/detour"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
-	"github.com/dovetailforge/meridian/internal/base/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount(t *testing.T) {

@@ -71,7 +71,7 @@ func requireBinary(t testing.TB, build func() (string, error)) string {
 // openSourceFiles makes the binary's sources inputs of the test. Go's test cache notes the files that the test process
 // itself examines, but not those of a subprocess, and would otherwise repeat a pass after the server has changed.
 func openSourceFiles() error {
-	const format = `{{if and .Module (or .Module.Main .Module.Replace)}}{{.Module.GoMod}}{{"\n"}}{{.Dir}}{{"\n"}}{{range .EmbedFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	const format = `{{if and .Module .Module.Main}}{{.Module.GoMod}}{{"\n"}}{{.Dir}}{{"\n"}}{{range .EmbedFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
 	output, err := exec.Command("go", "list", "-deps", "-f", format, mainPackage).Output()
 	if err != nil {
 		return fmt.Errorf("list the sources of %s: %w", mainPackage, err)

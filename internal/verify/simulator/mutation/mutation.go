@@ -18,9 +18,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/simulator"
 )
 
-// RootModule is the import path of the repository's root. A relative path cannot name a package of a nested module.
-const RootModule = "github.com/dovetailforge/meridian"
-
 //go:embed mutations.yaml
 var mutationsYAML []byte
 

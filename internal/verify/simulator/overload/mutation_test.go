@@ -32,7 +32,7 @@ func TestDisabledRuleFailsItsTest(t *testing.T) {
 			if !*runsMutations {
 				return
 			}
-			packages := []string{"./internal/server/admission", "./internal/server/gateway", "./internal/verify/simulator/overload", mutation.RootModule + "/internal/base/reservation"}
+			packages := []string{"./internal/server/admission", "./internal/server/gateway", "./internal/verify/simulator/overload", "./internal/base/reservation"}
 			if err := rule.ExpectTestFailure(t.Context(), moduleDirectory, t.TempDir(), packages...); err != nil {
 				t.Error(err)
 			}
