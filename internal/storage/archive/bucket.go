@@ -63,7 +63,7 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	client, err := minio.New(parsed.Host, &minio.Options{
 		Creds: selectCredentials(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
-		Transport: transport,
+		Transport: validatingTransport{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", location, err)
@@ -176,19 +176,35 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return err
 	}
-	body, response, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
+	body, response, header, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return newTruncationError(offset+length, err)
 	} else if err != nil {
 		return describeError(ctx, err)
 	}
 	defer body.Close()
-	_, err = io.CopyN(progressWriter{output, noteProgress}, body, length)
-	// Without a Content-Length, response.Size is -1, and a closed connection looks like the end of the body.
-	if errors.Is(err, io.EOF) && response.Size >= 0 && response.Size < length {
+	// A server or proxy that ignores Range sends the whole object. Without a Content-Length, response.Size is -1, and a closed
+	// connection looks like the end of the body.
+	firstOffset, objectBytes := int64(0), response.Size
+	if contentRange := header.Get("Content-Range"); contentRange != "" {
+		if firstOffset, objectBytes, err = parseContentRange(contentRange); err != nil || firstOffset > offset {
+			return fmt.Errorf("the response has Content-Range %q, expected %d bytes from offset %d", contentRange, length, offset)
+		}
+	}
+	if _, err = io.CopyN(progressWriter{io.Discard, noteProgress}, body, offset-firstOffset); err == nil {
+		_, err = io.CopyN(progressWriter{output, noteProgress}, body, length)
+	}
+	if errors.Is(err, io.EOF) && objectBytes >= 0 && objectBytes < offset+length {
 		return newTruncationError(offset+length, err)
 	}
 	return describeError(ctx, err)
+}
+
+// parseContentRange returns the offset of a response's first byte, and the size of its object or -1.
+func parseContentRange(value string) (firstOffset, objectBytes int64, err error) {
+	var lastOffset int64
+	_, err = fmt.Sscanf(strings.Replace(value, "/*", "/-1", 1), "bytes %d-%d/%d", &firstOffset, &lastOffset, &objectBytes)
+	return firstOffset, objectBytes, err
 }
 
 // ListObjects implements Store.
@@ -226,7 +242,11 @@ func (b *bucketStore) listObjects(directory, namePrefix, startAfter string) (obj
 func (b *bucketStore) DeleteObject(name string) error {
 	ctx, _, cancel := b.newTransferContext(0)
 	defer cancel()
-	return describeError(ctx, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+	// AWS answers 204 for a missing object, and some other stores NoSuchKey.
+	if err := describeError(ctx, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // DeleteAbandonedFiles implements Store.
