@@ -272,16 +272,16 @@ func TestEveryCallInTheBacklogIsRetried(t *testing.T) {
 }
 
 func TestSlowShardCausesNoFailover(t *testing.T) {
-	t.Parallel()
-	const failoverTimeout = 600 * time.Millisecond
-	cluster := startCluster(t, 2)
-	results := gatewaytest.Submit(t, cluster.Dial(client.Options{FailoverTimeout: failoverTimeout}), gatewaytest.NewMint(7, 1))
-	call := cluster.Nodes[0].ReceiveCall()
-	time.Sleep(3 * failoverTimeout)
-	call.Answer(&meridianv1.Response{})
-	if attemptCount := results.Expect(t, client.OutcomeCommitted, codeOK).AttemptCount; attemptCount != 1 {
-		t.Errorf("attempt count %d, expected 1", attemptCount)
-	}
+	simulateEachProtocol(t, 2, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
+		options.FailoverTimeout = 600 * time.Millisecond
+		results := gatewaytest.Submit(t, cluster.Dial(options), gatewaytest.NewMint(7, 1))
+		call := cluster.Nodes[0].ReceiveCall()
+		time.Sleep(3 * options.FailoverTimeout)
+		call.Answer(&meridianv1.Response{})
+		if attemptCount := results.Expect(t, client.OutcomeCommitted, codeOK).AttemptCount; attemptCount != 1 {
+			t.Errorf("attempt count %d, expected 1", attemptCount)
+		}
+	})
 }
 
 func TestDialSkipsNodesThatArePausedOrNotReady(t *testing.T) {

@@ -93,27 +93,28 @@ func TestStoppingNodeServesClientWithoutAnotherAndFinishesItsCalls(t *testing.T)
 }
 
 func TestCallMovesFromRetiredLinkOnlyIfItsNodeIgnoresPings(t *testing.T) {
-	const failoverTimeout = time.Second
-	cluster := gatewaytest.NewCluster(t)
-	var peerSilence atomic.Int64
-	left := cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
-	other := cluster.StartNode(gateway.Options{})
-	ledger := cluster.Dial(client.Options{FailoverTimeout: failoverTimeout})
-	results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
-	left.ReceiveCall()
-	go left.Gateway.SendClientsAway(t.Context())
-	waitForAddress(t, ledger, other.Address)
-	select {
-	case <-other.Calls:
-		t.Fatal("the call has moved although its node answers pings")
-	case <-time.After(2 * failoverTimeout):
-	}
-	peerSilence.Store(int64(time.Hour))
-	select {
-	case moved := <-other.Calls:
-		moved.Answer(&meridianv1.Response{})
-	case <-time.After(10 * failoverTimeout):
-		t.Fatal("the call waits for the expiry of the silent link")
-	}
-	results.Expect(t, client.OutcomeCommitted, codeOK)
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		const failoverTimeout = time.Second
+		var peerSilence atomic.Int64
+		left := cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
+		other := cluster.StartNode(gateway.Options{})
+		ledger := cluster.Dial(client.Options{FailoverTimeout: failoverTimeout})
+		results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
+		left.ReceiveCall()
+		go left.Gateway.SendClientsAway(t.Context())
+		waitForAddress(t, ledger, other.Address)
+		select {
+		case <-other.Calls:
+			t.Fatal("the call has moved although its node answers pings")
+		case <-time.After(2 * failoverTimeout):
+		}
+		peerSilence.Store(int64(time.Hour))
+		select {
+		case moved := <-other.Calls:
+			moved.Answer(&meridianv1.Response{})
+		case <-time.After(10 * failoverTimeout):
+			t.Fatal("the call waits for the expiry of the silent link")
+		}
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
 }

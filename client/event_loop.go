@@ -32,7 +32,10 @@ const (
 // NewEventLoop starts a loop. On a system other than Linux it returns errors.ErrUnsupported.
 func NewEventLoop() (*EventLoop, error) {
 	const pollInterval = 250 * time.Microsecond
-	loop, err := eventloop.New(pollInterval, nil)
+	return wrapEventLoop(eventloop.New(pollInterval, nil))
+}
+
+func wrapEventLoop(loop *eventloop.Loop, err error) (*EventLoop, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -231,6 +231,9 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 	defer c.mutex.Unlock()
 	c.cancelDial()
 	c.cancelDial = nil
+	if c.link != nil && c.link.input.hasAdvancedInFrame() { // checkLink does not look for that during a dial.
+		c.recordLiveness(c.getElapsedTime())
+	}
 	switch {
 	case err != nil && c.link == nil && !c.isClosed:
 		c.setConnectError(err)

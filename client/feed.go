@@ -149,7 +149,7 @@ func (r *feedReader) isUsable(ctx context.Context, address string) bool {
 
 func (r *feedReader) dialNode(address string) (*grpc.ClientConn, error) {
 	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
-	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation}
+	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation, Connect: r.client.options.connect}
 	return access.DialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
 }
 

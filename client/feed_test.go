@@ -30,19 +30,19 @@ func (slowRecordFeed) Feed(ctx context.Context, _ *meridianv1.FeedRequest, send 
 }
 
 func TestFeedTimeoutGrowsDespiteEmptyBatches(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.NewCluster(t)
-	for range 2 {
-		cluster.StartNode(gateway.Options{Queries: slowRecordFeed{}})
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
-	defer cancel()
-	var retryCount int
-	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
-	request := &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: 1}}
-	if err := ledger.Feed(ctx, request, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
-		t.Fatalf("Feed returned %v after %d retries", err, retryCount)
-	}
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		for range 2 {
+			cluster.StartNode(gateway.Options{Queries: slowRecordFeed{}})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
+		defer cancel()
+		var retryCount int
+		ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
+		request := &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: 1}}
+		if err := ledger.Feed(ctx, request, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
+			t.Fatalf("Feed returned %v after %d retries", err, retryCount)
+		}
+	})
 }
 
 // feedAdviser answers only unary calls, which a feed makes. It advises one node, and reports each call.
@@ -76,27 +76,27 @@ func (f interruptedFeed) Feed(context.Context, *meridianv1.FeedRequest, func(*me
 
 // The learned address stands for one that a client behind a load balancer cannot reach.
 func TestFeedRetriesAConfiguredAddressBeforeALearnedOne(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.NewCluster(t)
-	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
-	defer cancel()
-	var callCount, failureCount atomic.Int64
-	failureCount.Store(1)
-	learned, endWait := context.WithCancel(ctx)
-	defer endWait()
-	feed := interruptedFeed{failureCount: &failureCount, waitForAdvice: func() { <-learned.Done() }}
-	adviser := &feedAdviser{onCall: func() {
-		if callCount.Add(1) == 2 { // The second call follows the response to the first.
-			endWait()
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
+		defer cancel()
+		var callCount, failureCount atomic.Int64
+		failureCount.Store(1)
+		learned, endWait := context.WithCancel(ctx)
+		defer endWait()
+		feed := interruptedFeed{failureCount: &failureCount, waitForAdvice: func() { <-learned.Done() }}
+		adviser := &feedAdviser{onCall: func() {
+			if callCount.Add(1) == 2 { // The second call follows the response to the first.
+				endWait()
+			}
+		}}
+		cluster.StartNode(gateway.Options{Queries: feed, Adviser: adviser})
+		var retryCount int
+		ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
+		learnedNode := cluster.StartNode(gateway.Options{Queries: idleFeed{}})
+		adviser.address.Store(learnedNode.Address)
+		learnedNode.Gateway.Close()
+		if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount != 1 {
+			t.Fatalf("Feed returned %v after %d retries, expected nil after 1", err, retryCount)
 		}
-	}}
-	cluster.StartNode(gateway.Options{Queries: feed, Adviser: adviser})
-	var retryCount int
-	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
-	learnedNode := cluster.StartNode(gateway.Options{Queries: idleFeed{}})
-	adviser.address.Store(learnedNode.Address)
-	learnedNode.Gateway.Close()
-	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount != 1 {
-		t.Fatalf("Feed returned %v after %d retries, expected nil after 1", err, retryCount)
-	}
+	})
 }

@@ -94,7 +94,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 }
 
 func (c *Client) openFramedStream(dialed *link) error {
-	socket, err := dial.Dialer{Timeout: connectTimeout, Rotation: &c.rotation}.DialContext(dialed.lifetime, "tcp", dialed.address)
+	socket, err := dial.Dialer{Timeout: connectTimeout, Rotation: &c.rotation, Connect: c.options.connect}.DialContext(dialed.lifetime, "tcp", dialed.address)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (c *Client) openFramedStream(dialed *link) error {
 
 func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
 	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(c.tlsConfig), monitor: &dialed.input}
-	connection, err := access.DialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, dial.Dialer{Rotation: &c.rotation})
+	connection, err := access.DialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, dial.Dialer{Rotation: &c.rotation, Connect: c.options.connect})
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,10 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -53,6 +55,9 @@ type Options struct {
 	OnFeedRetry func(err error)
 	// Recorder, if set, receives an event for each request and each result.
 	Recorder *Recorder
+
+	// connect is that of dial.Dialer. Only tests set it.
+	connect func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // RetryPolicy controls the retries after a 2xx code.

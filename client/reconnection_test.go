@@ -17,7 +17,7 @@ func TestStalledConnectionIsReplacedWithoutAnotherNode(t *testing.T) {
 		cluster, proxy := startCluster(t, 1), &slowProxy{}
 		credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE})
 		// The port of the second address is out of range, so each dial fails without a socket.
-		credentials.Addresses = []string{proxy.start(t, cluster.Nodes[0].Address), "127.0.0.1:70000"}
+		credentials.Addresses = []string{proxy.start(t, cluster, cluster.Nodes[0].Address), "127.0.0.1:70000"}
 		if isRepeated {
 			credentials.Addresses[1] = credentials.Addresses[0]
 		}

@@ -36,6 +36,7 @@ func setGateways(nodes []*advisingNode, gateways ...steering.Gateway) {
 func dialOnly(t *testing.T, cluster *gatewaytest.Cluster, address string, options client.Options) *client.Client {
 	options.Credentials, options.FailoverTimeout = cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_OPERATOR}), time.Hour
 	options.Credentials.Addresses = []string{address}
+	cluster.ConfigureClient(&options)
 	ledger, err := client.Dial(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
@@ -124,14 +125,14 @@ func TestClientLeavesItsPreferredNodeIfThatIsAvoided(t *testing.T) {
 }
 
 func TestFeedLeavesAvoidedNodeWithoutAFailure(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.NewCluster(t)
-	first, second := startAdvisingNode(cluster, idleFeed{}), startAdvisingNode(cluster, interruptedFeed{failureCount: new(atomic.Int64)})
-	setGateways([]*advisingNode{first, second}, steering.Gateway{Address: first.Address, IsAvoided: true}, steering.Gateway{Address: second.Address})
-	ledger := dialOnly(t, cluster, first.Address, client.Options{OnFeedRetry: func(err error) { t.Errorf("the feed reported the failure %v", err) }})
-	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
-	defer cancel()
-	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
-		t.Fatalf("Feed returned %v, expected the end of the second node's feed", err)
-	}
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		first, second := startAdvisingNode(cluster, idleFeed{}), startAdvisingNode(cluster, interruptedFeed{failureCount: new(atomic.Int64)})
+		setGateways([]*advisingNode{first, second}, steering.Gateway{Address: first.Address, IsAvoided: true}, steering.Gateway{Address: second.Address})
+		ledger := dialOnly(t, cluster, first.Address, client.Options{OnFeedRetry: func(err error) { t.Errorf("the feed reported the failure %v", err) }})
+		ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
+		defer cancel()
+		if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
+			t.Fatalf("Feed returned %v, expected the end of the second node's feed", err)
+		}
+	})
 }

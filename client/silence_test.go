@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
@@ -42,11 +41,13 @@ type slowProxy struct {
 	downloadedBytes atomic.Int64
 	// released, unless nil, delays each connection until it is closed.
 	released <-chan struct{}
+	// isPaused delays what all connections pass back.
+	isPaused atomic.Bool
 }
 
 // start returns the address at which the proxy forwards to address.
-func (p *slowProxy) start(t *testing.T, address string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (p *slowProxy) start(t *testing.T, cluster *gatewaytest.Cluster, address string) string {
+	listener, err := cluster.Listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +57,7 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 		if p.released != nil {
 			<-p.released
 		}
-		upstream, err := net.Dial("tcp", address)
+		upstream, err := cluster.Connect(t.Context(), address)
 		if err != nil {
 			return
 		}
@@ -68,6 +69,9 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 		}()
 		buffer := make([]byte, 16<<10)
 		for byteCount, totalBytes := 0, 0; err == nil; time.Sleep(20 * time.Millisecond) {
+			if p.isPaused.Load() && t.Context().Err() == nil {
+				continue
+			}
 			if byteCount, err = upstream.Read(buffer); err == nil && number > p.stalledCount.Load() {
 				if totalBytes += byteCount; p.downloadLimitBytes == 0 || totalBytes <= p.downloadLimitBytes {
 					_, err = downstream.Write(buffer[:byteCount])
@@ -85,23 +89,36 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 }
 
 func TestLargeResponseThatArrivesSlowlyCausesNoFailover(t *testing.T) {
-	t.Parallel()
-	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
-		t.Parallel()
+	simulateEachProtocol(t, 1, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
 		var proxy slowProxy
-		cluster := startCluster(t, 1)
-		credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_READER})
-		credentials.Addresses = []string{proxy.start(t, cluster.Nodes[0].Address)}
-		ledger, err := client.Dial(t.Context(), client.Options{Credentials: credentials, Protocol: protocol, EventLoop: loop, FailoverTimeout: 3 * time.Second})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer ledger.Close()
-		results := gatewaytest.Submit(t, ledger, client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000}))
-		view := &meridianv1.AccountView{Items: []*meridianv1.Item{{Attributes: make([]byte, 5<<20)}}}
-		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
+		cluster.Nodes[0].Address, options.FailoverTimeout = proxy.start(t, cluster, cluster.Nodes[0].Address), 3*time.Second
+		results := gatewaytest.Submit(t, cluster.Dial(options), newLargeRead())
+		sendLargeResponse(cluster.Nodes[0].ReceiveCall())
 		if results.Expect(t, client.OutcomeCommitted, codeOK); proxy.connectionCount.Load() != 1 {
 			t.Errorf("%d connections, expected 1", proxy.connectionCount.Load())
+		}
+	})
+}
+
+func TestLargeResponseThatBeginsDuringTheDialEndsTheFailover(t *testing.T) {
+	simulateEachProtocol(t, 2, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
+		released, release := context.WithCancel(t.Context())
+		defer release()
+		homeProxy, otherProxy := slowProxy{}, slowProxy{released: released.Done()}
+		cluster.Nodes[0].Address = homeProxy.start(t, cluster, cluster.Nodes[0].Address)
+		cluster.Nodes[1].Address = otherProxy.start(t, cluster, cluster.Nodes[1].Address)
+		options.FailoverTimeout = time.Second
+		results := gatewaytest.Submit(t, cluster.Dial(options), newLargeRead())
+		sendLargeResponse(cluster.Nodes[0].ReceiveCall())
+		// The answers to pings wait behind the response.
+		waitForCount(t, "downloadedBytes", &homeProxy.downloadedBytes, 32<<10)
+		homeProxy.isPaused.Store(true)
+		waitForCount(t, "connectionCount", &otherProxy.connectionCount, otherProxy.connectionCount.Load()+1)
+		homeProxy.isPaused.Store(false)
+		waitForCount(t, "downloadedBytes", &homeProxy.downloadedBytes, 128<<10)
+		release()
+		if attemptCount := results.Expect(t, client.OutcomeCommitted, codeOK).AttemptCount; attemptCount != 1 {
+			t.Errorf("attempt count %d, expected 1", attemptCount)
 		}
 	})
 }

@@ -21,20 +21,11 @@ func newLargeRequest() *meridianv1.Request {
 }
 
 // A ping waits behind the request, so the node has to show by itself that it is receiving.
-// The test is not parallel with the package's others, which can stall the proxy and the node in this process.
 func TestSlowUploadCausesNoFailover(t *testing.T) {
-	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
-		t.Parallel()
+	simulateEachProtocol(t, 1, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
 		proxy := slowProxy{uploadDelay: 200 * time.Millisecond}
-		cluster := startCluster(t, 1)
-		credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE})
-		credentials.Addresses = []string{proxy.start(t, cluster.Nodes[0].Address)}
-		ledger, err := client.Dial(t.Context(), client.Options{Credentials: credentials, Protocol: protocol, EventLoop: loop, FailoverTimeout: time.Second})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer ledger.Close()
-		results := gatewaytest.Submit(t, ledger, newLargeRequest())
+		cluster.Nodes[0].Address, options.FailoverTimeout = proxy.start(t, cluster, cluster.Nodes[0].Address), time.Second
+		results := gatewaytest.Submit(t, cluster.Dial(options), newLargeRequest())
 		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
 		results.Expect(t, client.OutcomeCommitted, codeOK)
 		if count := proxy.connectionCount.Load(); count > 1 {

@@ -25,11 +25,16 @@ type Dialer struct {
 	Timeout, KeepAlive time.Duration
 	// Rotation, if set, selects the IP address that is tried first.
 	Rotation *Rotation
+	// Connect, if set, replaces the resolver and TCP. Only tests set it.
+	Connect func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // DialContext returns the first connection that any IP address of the host in address accepts. The error is a timeout if
 // any attempt timed out, and otherwise that of the first IP address.
 func (d Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.Connect != nil {
+		return d.Connect(ctx, address)
+	}
 	if d.Timeout != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, d.Timeout)

@@ -34,7 +34,9 @@ type Loop struct {
 	poller       *poller
 	pollInterval time.Duration
 	afterReads   func()
-	startTime    time.Duration
+	// getElapsedTime returns the time since the loop's start.
+	getElapsedTime func() time.Duration
+	isSimulated    bool
 	// backlogTime is the start of the first of the consecutive cycles that left input unread, or 0.
 	backlogTime atomic.Int64
 
@@ -86,11 +88,21 @@ func (a *activityCounter) recordInput(c *Connection) {
 // New starts a loop whose timer has pollInterval. It calls afterReads, unless that is nil, after the reads
 // of each cycle. On a system other than Linux it returns errors.ErrUnsupported.
 func New(pollInterval time.Duration, afterReads func()) (*Loop, error) {
-	poller, err := newPoller()
-	if err != nil {
+	startTime := monotonic.GetTime()
+	return startLoop(&Loop{pollInterval: pollInterval, afterReads: afterReads, getElapsedTime: func() time.Duration { return monotonic.GetTime() - startTime }})
+}
+
+// NewSimulated is New for a testing/synctest bubble. The loop uses the bubble's clock, and always polls on its timer, because
+// that clock does not advance while a goroutine waits for a socket.
+func NewSimulated(pollInterval time.Duration, afterReads func()) (*Loop, error) {
+	startTime := time.Now()
+	return startLoop(&Loop{pollInterval: pollInterval, afterReads: afterReads, getElapsedTime: func() time.Duration { return time.Since(startTime) }, isSimulated: true})
+}
+
+func startLoop(l *Loop) (_ *Loop, err error) {
+	if l.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: monotonic.GetTime()}
 	go l.runCycles()
 	return l, nil
 }
@@ -142,8 +154,6 @@ func (l *Loop) wakeBy(dueTime time.Duration) {
 	}
 }
 
-func (l *Loop) getElapsedTime() time.Duration { return monotonic.GetTime() - l.startTime }
-
 func (l *Loop) runCycles() {
 	for l.runTasks() {
 		cycleStartTime := l.getElapsedTime()
@@ -161,7 +171,7 @@ func (l *Loop) runCycles() {
 			runtime.Gosched() // The goroutines that afterReads woke may have no other processor.
 		case hasBacklog:
 			// Yielding would give the loop one cycle for each time slice of the others, so the backlog would never end.
-		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
+		case l.isSimulated || max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(nextWriteTime)

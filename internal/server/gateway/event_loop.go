@@ -37,7 +37,7 @@ func (g *Gateway) startEventLoops() {
 	for range (runtime.GOMAXPROCS(0) + processorsPerLoop - 1) / processorsPerLoop {
 		loop := &eventLoop{submission: submission{gateway: g}}
 		var err error
-		if loop.Loop, err = eventloop.New(pollInterval, loop.submission.endCycle); err != nil {
+		if loop.Loop, err = g.options.NewEventLoop(pollInterval, loop.submission.endCycle); err != nil {
 			g.options.Logger.Info("client connections are served without event loops", "error", err)
 			return
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/eventloop"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/base/tracing"
@@ -85,6 +86,8 @@ type Options struct {
 	MinLinger time.Duration
 	// TokenTimeout is how long a connection may stay without a valid token. Only tests set it.
 	TokenTimeout time.Duration
+	// NewEventLoop replaces eventloop.New. Only tests set it.
+	NewEventLoop func(pollInterval time.Duration, afterReads func()) (*eventloop.Loop, error)
 }
 
 // Gateway is a node's client port. Register services and handlers before Serve.
@@ -131,6 +134,9 @@ func New(options Options) *Gateway {
 	}
 	if options.GetNodeCount == nil {
 		options.GetNodeCount = func() int { return 1 }
+	}
+	if options.NewEventLoop == nil {
+		options.NewEventLoop = eventloop.New
 	}
 	if options.GetBatchLimit == nil {
 		options.GetBatchLimit = func() float64 { return computeBatchLimit(options.GetNodeCount()) }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -204,6 +205,14 @@ func (p pendingReply) expectError() string {
 		p.t.Fatalf("reply %+v, expected an error", reply)
 	}
 	return reply.Error
+}
+
+// expectUnknownError requires an error that names the unknown outcome.
+func (p pendingReply) expectUnknownError() {
+	p.t.Helper()
+	if text := p.expectError(); !strings.Contains(text, unknown+": ") || strings.Contains(text, rejected) {
+		p.t.Fatalf("error %q, expected an unknown outcome", text)
+	}
 }
 
 // result is the end of a call.

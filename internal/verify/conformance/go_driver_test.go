@@ -38,7 +38,7 @@ func runGoDriver() error {
 		switch command.Name {
 		case "submit":
 			d.submitRequest(command)
-		case "resolve", "close_session":
+		case "resolve", "open_session", "close_session":
 			go d.answerCommand(command)
 		default:
 			d.answerCommand(command)
@@ -181,12 +181,15 @@ func (d *goDriver) connectClient(ctx context.Context, options *clientOptions) er
 	if err != nil {
 		return err
 	}
-	d.ledger, err = client.Dial(ctx, client.Options{
+	d.ledger, err = client.New(client.Options{
 		Credentials: credentials, ManualFlush: true, PreferredAddress: options.PreferredAddress, DisableRouting: options.DisableRouting,
 		FailoverTimeout: time.Duration(options.FailoverTimeoutMs) * time.Millisecond, MaxPendingCount: options.MaxPendingCount,
 		RequestTimeout: time.Duration(options.RequestTimeoutMs) * time.Millisecond, Retry: client.RetryPolicy{MaxAttemptCount: options.MaxAttemptCount},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return d.ledger.WaitUntilConnected(ctx)
 }
 
 func (d *goDriver) newSessionOptions(command message) client.SessionOptions {

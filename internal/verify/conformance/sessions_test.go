@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 func TestSessionRenewsThroughFailuresUntilRevokedAndNeverReopens(t *testing.T) {
@@ -87,20 +88,36 @@ func TestRefusedRenewalStopsTheSessionAndLeavesItsCallsUnknown(t *testing.T) {
 	})
 }
 
-// failOpen ends an open_session with an unknown outcome, and returns its request ID. The driver has a short request timeout.
+// failOpen ends an open_session with an unknown outcome, and returns its request ID. No timeout is involved.
 func (c *scriptedCluster) failOpen(d *driver) []byte {
 	opening, received := c.sendOpen(d, message{TimeoutMs: longTimeoutMs})
-	received.sendResponse(newLongRefusal(codeUnavailable))
-	opening.expectError()
-	// A session call may be retried before retry_after_ms.
-	c.collectAttempts(100 * time.Millisecond)
+	received.sendError(codeUnavailable)
+	c.receiveAttempt().sendError(meridianv1.Code_CODE_QUOTA_EXCEEDED)
+	opening.expectUnknownError()
 	return received.GetOpenSession().RequestId
+}
+
+// Any step may exceed the request timeout, including the connection, and is then repeated.
+func TestOpenThatTimesOutIsRepeatedUnderItsID(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c, d := startScriptedCluster(t, 1), startDriver(t, tested)
+		options := &clientOptions{CredentialsPath: saveCredentials(t, c.credentials), FailoverTimeoutMs: longTimeoutMs, RequestTimeoutMs: 300}
+		gatewaytest.Receive(t, d.sendCommand(message{Name: "connect", Options: options}).reply)
+		// The node does not answer, so each open sends at most one attempt.
+		waitUntil(t, "the attempts of two opens", func() bool {
+			d.sendCommand(message{Name: "open_session", Account: scriptedSession.Location, TimeoutMs: longTimeoutMs}).expectUnknownError()
+			return len(c.attempts) >= 2
+		})
+		if first, second := c.receiveAttempt(), c.receiveAttempt(); first.GetOpenSession() == nil || !first.GetOpenSession().EqualVT(second.GetOpenSession()) {
+			t.Errorf("requests {%v} and {%v}, expected the same OpenSession", first.Request, second.Request)
+		}
+	})
 }
 
 func TestUnknownOpenIsRepeatedUnderItsIDUntilThatIsObsolete(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs}
-		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: 2000})
+		d := c.connectDriver(tested, clientOptions{})
 		requestID := c.failOpen(d)
 		opening, repeated := c.sendOpen(d, command)
 		if !bytes.Equal(repeated.GetOpenSession().GetRequestId(), requestID) {
@@ -118,7 +135,7 @@ func TestUnknownOpenIsRepeatedUnderItsIDUntilThatIsObsolete(t *testing.T) {
 func TestPartialFenceResolvesAnUnknownOpenFirstAndNamesItsShards(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs, AcceptsPartialFence: true}
-		d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: 2000})
+		d := c.connectDriver(tested, clientOptions{})
 		expected := &meridianv1.ResolveRequest{Actor: scriptedSession.Location, RequestId: c.failOpen(d), WithSession: true}
 		opening, resolve := c.sendOpen(d, command)
 		if !resolve.GetResolveRequest().EqualVT(expected) {

@@ -1,4 +1,4 @@
-// Package dialtest gives tests a host name with two IP addresses.
+// Package dialtest gives tests a host name with two IP addresses, and a network for simulated time.
 package dialtest
 
 import (

@@ -30,8 +30,14 @@ type Cluster struct {
 	Nodes     []*Node
 	// SlotMap has one shard, unless a test replaces it before the first StartNode.
 	SlotMap *command.SlotMap
-	moves   moveQueues
-	t       testing.TB
+	// Listen and Connect use TCP on loopback, unless a test replaces them before the first StartNode.
+	Listen  func() (net.Listener, error)
+	Connect func(ctx context.Context, address string) (net.Conn, error)
+	// ConfigureNode and ConfigureClient complete the options of each StartNode and each Dial.
+	ConfigureNode   func(*gateway.Options)
+	ConfigureClient func(*client.Options)
+	moves           moveQueues
+	t               testing.TB
 }
 
 // Node is one gateway. Unless Options.Cluster was set, its calls arrive on Calls and wait for the test.
@@ -70,7 +76,14 @@ func NewCluster(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Cluster{Authority: authority, Verifier: auth.NewVerifier(authority), SlotMap: command.NewSlotMap(1), t: t}
+	return &Cluster{
+		Authority: authority, Verifier: auth.NewVerifier(authority), SlotMap: command.NewSlotMap(1), t: t,
+		Listen: func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") },
+		Connect: func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+		ConfigureNode: func(*gateway.Options) {}, ConfigureClient: func(*client.Options) {},
+	}
 }
 
 // StartNode completes options, passes the gateway to each configure function, and serves until the test ends.
@@ -84,7 +97,7 @@ func (c *Cluster) StartAdvisingNode(options gateway.Options, listGateways func()
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := c.Listen()
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -95,7 +108,7 @@ func (c *Cluster) StartAdvisingNode(options gateway.Options, listGateways func()
 	if options.Cluster == nil {
 		options.Cluster = node
 	}
-	if options.Runtime == nil {
+	if c.ConfigureNode(&options); options.Runtime == nil {
 		options.Runtime = platform.NewSystem(nil)
 	}
 	node.runtime, options.GetSlotMap = options.Runtime, func() *command.SlotMap { return c.SlotMap }
@@ -176,6 +189,7 @@ func (c *Cluster) Dial(options client.Options) *client.Client {
 		options.FailoverTimeout = time.Hour
 	}
 	options.PreferredAddress = c.Nodes[0].Address
+	c.ConfigureClient(&options)
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	for {
