@@ -26,13 +26,11 @@ func (c *Client) determineOutcome(ended *call, code meridianv1.Code, failure *me
 	case class == classRejected:
 		isRejected = true
 	case ended.hasCallerID: // A copy may exist with another body, lease or credential.
-	case code == meridianv1.Code_CODE_INVALID_ARGUMENT || code == meridianv1.Code_CODE_LIMIT_EXCEEDED:
-		isRejected = true // Every copy has the same bytes.
 	case class == classFenced && ended.kind == kindSession && ended.hasSession: // An open_session has committed, and its session has ended.
 	case class == classFenced:
 		// Every copy names the same lease. One that has been granted never becomes live again.
 		isRejected = findStaleLease(ended.decodeRequest(), failure).GetEpoch() <= failure.GetCurrentEpoch()
-	default:
+	default: // Even the same bytes can be valid on another node, which has another release or knows another cluster version.
 		isRejected = ended.countCopies(code) <= 1
 	}
 	if isRejected {

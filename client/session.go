@@ -74,6 +74,8 @@ type Session struct {
 	mutex   sync.Mutex
 	err     error
 	renewal *time.Timer
+	// cancelOpen ends the wait for the subscription. It is nil once OpenSession returns the session.
+	cancelOpen context.CancelFunc
 	// lostEpochs holds, for each account, the latest epoch that was passed to OnLeaseLost.
 	lostEpochs map[uint64]uint64
 }
@@ -89,6 +91,7 @@ var ErrRenewalRefused = errors.New("the session cannot be renewed, and keeps its
 //
 // After an unknown outcome it may be called again. It then continues the earlier call, whose delayed copies therefore
 // cannot revoke the result. An unknown outcome with code 301 means that the session opened, and has since ended.
+// A failure of its subscription is also an unknown outcome.
 func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Session, error) {
 	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
 		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
@@ -105,16 +108,10 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
 	session := &Session{client: c, options: options, result: response.Session, renewalPhase: rand.N(options.Timeout)}
-	if options.OnNotification != nil {
-		session.subscription = c.newSubscription(session.ID(), SubscriptionOptions{
-			OnNotification: session.handleNotification, OnGap: options.OnGap, OnEnd: session.handleRefusal,
-		})
-	}
-	if session.scheduleRenewal(); session.subscription != nil {
-		if err := session.subscription.start(ctx); err != nil {
-			session.endSession(err) // It has no lease, and expires.
-			return nil, fmt.Errorf("subscribe to the session: %w", err)
-		}
+	if options.OnNotification == nil {
+		session.scheduleRenewal()
+	} else if err := session.startSubscription(ctx); err != nil {
+		return nil, err
 	}
 	return session, nil
 }
@@ -198,7 +195,14 @@ func (s *Session) endSession(cause error) bool {
 }
 
 func (s *Session) reportRevocation(cause error) {
-	if s.endSession(cause) && s.options.OnRevoked != nil {
+	if !s.endSession(cause) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cancelOpen != nil {
+		s.cancelOpen()
+	} else if s.options.OnRevoked != nil {
 		go s.options.OnRevoked(cause)
 	}
 }

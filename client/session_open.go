@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -43,4 +45,29 @@ func (c *Client) continueOpen(ctx context.Context, options SessionOptions) (*mer
 		return response, err
 	}
 	return nil, nil
+}
+
+// startSubscription starts the renewals, and waits for the subscription. The open has committed and has revoked the
+// earlier session, so any error has an unknown outcome.
+func (s *Session) startSubscription(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.cancelOpen = cancel
+	s.subscription = s.client.newSubscription(s.ID(), SubscriptionOptions{OnNotification: s.handleNotification, OnGap: s.options.OnGap, OnEnd: s.handleRefusal})
+	s.scheduleRenewal()
+	err := s.subscription.start(ctx)
+	s.mutex.Lock()
+	if err = cmp.Or(s.err, err); err == nil {
+		s.cancelOpen = nil
+	}
+	s.mutex.Unlock()
+	if err == nil {
+		return nil
+	}
+	s.endSession(err) // It has no lease, and expires.
+	detail := &meridianv1.Error{Code: GetCode(err), Message: err.Error()}
+	if failure, isFailure := errors.AsType[*Error](err); isFailure {
+		detail = failure.Detail
+	}
+	return fmt.Errorf("subscribe to the opened session: %w", &Error{Outcome: OutcomeUnknown, Detail: detail})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,9 @@ func NewCourierAcceptance(courier client.Party, open *Contract[Courier], contain
 	if len(goods) == 0 {
 		return nil, fmt.Errorf("contract %d has been accepted or has ended", open.Item.Id)
 	}
+	if terms.Deadline.IsZero() {
+		return nil, fmt.Errorf("contract %d has no deadline", open.Item.Id)
+	}
 	terms.Shipment = &Shipment{Courier: courier.Account, PackageID: emptyPackage.Id, SealID: goods[0].Id, SealVersion: goods[0].Version + 1}
 	attributes, err := encodeTerms(terms)
 	if err != nil {
@@ -118,12 +122,15 @@ func NewCourierDelivery(courier client.Party, open *Contract[Courier], carried *
 
 // NewCourierCancellation ends the contract without a delivery. The issuer gets the reward back, with the goods if nobody
 // has accepted them and otherwise with the collateral. Before the deadline, only the issuer can cancel a contract that
-// nobody has accepted, and only the courier one that was accepted.
+// nobody has accepted, and only the courier one that was accepted. A stored contract without a deadline never reaches it.
 func NewCourierCancellation(actor client.Party, open *Contract[Courier]) *client.Transaction {
 	terms, cancellation := open.getStoredTerms(), open.beginStep(actor, "cancellation")
 	holder, collateral := terms.Issuer, int64(0)
 	if terms.Shipment != nil {
 		holder, collateral = terms.Shipment.Courier, terms.Collateral
+	}
+	if terms.Deadline.IsZero() {
+		terms.Deadline = time.Unix(0, math.MaxInt64)
 	}
 	if actor.Account != holder {
 		cancellation.RequireTime(terms.Deadline, time.Time{})

@@ -86,7 +86,7 @@ func TestOutcomeIsRejectedOnlyIfNoCopyCanCommit(t *testing.T) {
 		}
 		// For each of cases, R is rejected and U is unknown. A 2xx code would not end a first attempt.
 		for code, outcomes := range map[meridianv1.Code]string{
-			100: "RRUUUR", 101: "RRUUUR", 103: "RUUUUR", 104: "RUUUUR", 105: "RUUUUR", 200: "-U-U-U", 203: "-U-U-U",
+			100: "RUUUUR", 101: "RUUUUR", 103: "RUUUUR", 104: "RUUUUR", 105: "RUUUUR", 200: "-U-U-U", 203: "-U-U-U",
 			300: "RRUUUR", 301: "RRUUUR", 400: "RRRRRR", 499: "RRRRRR", 500: "UUUUUU",
 		} {
 			for index, test := range cases {
@@ -101,6 +101,35 @@ func TestOutcomeIsRejectedOnlyIfNoCopyCanCommit(t *testing.T) {
 				call.expectResult(map[byte]string{'R': rejected, 'U': unknown}[outcomes[index]], code)
 			}
 		}
+	})
+}
+
+// Nodes can differ in their release, and in the cluster version that they know.
+func TestRefusalByAnotherNodeLeavesTheOutcomeUnknown(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		for _, code := range []meridianv1.Code{meridianv1.Code_CODE_INVALID_ARGUMENT, meridianv1.Code_CODE_LIMIT_EXCEEDED} {
+			c := startScriptedCluster(t, 2)
+			call, first := c.connectDriver(tested, clientOptions{}).submitRequest(newGrant(player)), c.receiveAttempt()
+			c.nodes[0].stopServing()
+			c.receiveRetry(first, c.nodes[1]).sendError(code)
+			call.expectResult(unknown, code)
+		}
+	})
+}
+
+func TestPagesOfAListingHaveTheLeaseVersion(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 1)
+		listing := c.connectDriver(tested, clientOptions{}).sendCommand(message{Name: "list_items", Account: player.Account})
+		for _, hasMoreItems := range []bool{true, false} {
+			received := c.receiveAttempt()
+			if queries := received.GetRead().GetAccounts(); len(queries) != 1 || !queries[0].LeaseVersion {
+				t.Errorf("request {%v}, expected a read with lease_version", received.Request)
+			}
+			page := &meridianv1.AccountView{HasMoreItems: hasMoreItems, NextAfterItemId: 1}
+			received.sendResponse(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{page}}})
+		}
+		listing.expectSuccess()
 	})
 }
 

@@ -69,6 +69,7 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 		}
 	}
 	compareSteps("a missing item", 1, 0)
+	c.checkCourierWithoutDeadline(t, d, escrow)
 
 	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}
 	ids := commit(client.NewLoot(issuer, makeStack(1, 2, ""), makeStack(3, 4, "")).MintMoney(issuer.Account, 1, 2).MintMoney(taker.Account, 1, 3), nil)
@@ -80,4 +81,28 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 	requireNoError(t, err)
 	commit(contract.NewCourierAcceptance(taker, open, 0))
 	compareSteps("an accepted courier contract", contractID, 3)
+}
+
+// checkCourierWithoutDeadline stores contracts as an earlier C# SDK could. Nobody can accept one, and only its holder can cancel it.
+func (c *realCluster) checkCourierWithoutDeadline(t *testing.T, d *driver, escrow client.Party) {
+	const terms = `{"Kind":"courier","Terms":{"Issuer":7,"Recipient":7,"Deadline":"0001-01-01T00:00:00Z","PackageType":4`
+	for attributes, steps := range map[string]struct{ refused, permitted string }{
+		terms + `}}`: {"cancellation_by_taker", "cancellation"},
+		terms + `,"Shipment":{"Courier":8,"PackageID":1,"SealID":2,"SealVersion":3}}}`: {"cancellation", "cancellation_by_taker"},
+	} {
+		mint := client.NewLoot(escrow, makeStack(contractType, 1, attributes))
+		inside := makeDestination(escrow.Account, mint.ReferToCreatedItem())
+		ids := d.submitRequest(mint.MintItem(makeStack(4, 1, ""), inside).MintItem(makeStack(1, 1, ""), inside).Request()).expectCommit().Action.CreatedItemIds
+		built := d.runCommand(message{Name: "build_contract_steps", Account: escrow.Account, IDs: ids[:1]}).Requests
+		if built["acceptance"] != nil {
+			t.Errorf("%s: an acceptance was built, expected an error", attributes)
+		}
+		submitStep := func(name string) pendingReply {
+			request := decodeProto[meridianv1.Request](built[name])
+			request.GetAction().Leases = nil // The driver is a service.
+			return d.submitRequest(request)
+		}
+		submitStep(steps.refused).expectResult(rejected, meridianv1.Code_CODE_PRECONDITION_FAILED)
+		submitStep(steps.permitted).expectCommit()
+	}
 }

@@ -38,6 +38,7 @@ func buildContractOffers() builtSteps {
 	built.add("price_without_currency")(contract.NewExchangeOffer(contractIssuer, escrow, contract.Exchange{Price: 2}, goods...))
 	built.add("empty_stack")(contract.NewExchangeOffer(contractIssuer, escrow, contract.Exchange{Requested: []client.Stack{{Type: 1}}}))
 	built.add("courier_without_deadline")(contract.NewCourierOffer(contractIssuer, escrow, contract.Courier{PackageType: 4}, goods...))
+	built.add("courier_with_default_deadline")(contract.NewCourierOffer(contractIssuer, escrow, contract.Courier{Deadline: time.Time{}.In(time.FixedZone("", 3600)), PackageType: 4}, goods...))
 	courier := contract.Courier{Currency: 1, Reward: 2, Collateral: 3, Deadline: deadline.Truncate(time.Minute), PackageType: 4}
 	built.add("courier")(contract.NewCourierOffer(contractIssuer, escrow, courier, goods...))
 	built.add("courier_without_goods")(contract.NewCourierOffer(contractIssuer, escrow, courier))

@@ -110,11 +110,43 @@ func TestNotificationsReportGapsLostLeasesAndTheRevocationInOrder(t *testing.T) 
 	})
 }
 
-func TestRefusedSubscriptionFailsTheOpening(t *testing.T) {
+// The open has committed and has revoked the earlier session, whatever fails afterwards.
+func TestFailureBeforeTheSubscriptionLeavesTheOpenUnknown(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*driver, *attempt){
+		"invalid": func(_ *driver, subscribe *attempt) { subscribe.sendError(meridianv1.Code_CODE_INVALID_ARGUMENT) },
+		"denied":  func(_ *driver, subscribe *attempt) { subscribe.sendError(meridianv1.Code_CODE_PERMISSION_DENIED) },
+		"revoked": func(_ *driver, subscribe *attempt) { subscribe.sendError(codeRevoked) },
+		"ended": func(_ *driver, subscribe *attempt) {
+			subscribe.sendNotifications(&meridianv1.NotificationBatch{Error: &meridianv1.Error{Code: codeRevoked}})
+			subscribe.sendError(codeRevoked)
+		},
+		"closed": func(d *driver, _ *attempt) { d.runCommand(message{Name: "close"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				c := startScriptedCluster(t, 1)
+				d := c.connectDriver(tested, clientOptions{})
+				opening := c.beginSession(d, message{TimeoutMs: longTimeoutMs, Subscribes: true})
+				injectFault(d, c.receiveSubscribe(0))
+				opening.expectUnknownError()
+			})
+		})
+	}
+}
+
+func TestRefusedRenewalBeforeTheSubscriptionLeavesTheOpenUnknown(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 1)
-		opening := c.beginSession(c.connectDriver(tested, clientOptions{}), message{TimeoutMs: longTimeoutMs, Subscribes: true})
-		c.receiveSubscribe(0).sendError(meridianv1.Code_CODE_INVALID_ARGUMENT)
-		opening.expectError()
+		opening := c.beginSession(c.connectDriver(tested, clientOptions{}), message{TimeoutMs: 400, Subscribes: true})
+		waitUntil(t, "the end of the open", func() bool {
+			for _, received := range c.collectAttempts(0) {
+				if received.GetRenewSession() != nil {
+					received.sendError(codeRevoked)
+				}
+			}
+			return len(opening.reply) > 0
+		})
+		opening.expectUnknownError()
 	})
 }

@@ -39,6 +39,8 @@ Message build_contract_offers() {
   built.add("price_without_currency", make_exchange_offer(kIssuer, escrow, {.price = 2}, goods));
   built.add("empty_stack", make_exchange_offer(kIssuer, escrow, {.requested = {Stack{1}}}, {}));
   built.add("courier_without_deadline", make_courier_offer(kIssuer, escrow, {.package_type = 4}, goods));
+  built.add("courier_with_default_deadline",
+            make_courier_offer(kIssuer, escrow, {.deadline = TimeBound(), .package_type = 4}, goods));
   Courier courier{0, 0, 1, 2, 3, std::chrono::floor<std::chrono::minutes>(*deadline), 4};
   built.add("courier", make_courier_offer(kIssuer, escrow, courier, goods));
   built.add("courier_without_goods", make_courier_offer(kIssuer, escrow, courier, {}));

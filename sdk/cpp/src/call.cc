@@ -40,13 +40,12 @@ bool is_rejection(const Call& call) {
   if (code_class == CodeClass::kRejected) return true;
   // A copy may exist with another body, lease or credential.
   if (call.has_caller_id) return false;
-  // Every copy has the same bytes.
-  if (error.code() == v1::CODE_INVALID_ARGUMENT || error.code() == v1::CODE_LIMIT_EXCEEDED) return true;
   if (code_class == CodeClass::kFenced) {
     // An OpenSession has committed. Every copy of an action names the same lease, which is never live again once it was granted.
     const v1::Request request = call.result.make_retry();
     return !request.has_open_session() && find_stale_epoch(request, error) <= error.current_epoch();
   }
+  // Even the same bytes can be valid on another node, which has another release or knows another cluster version.
   // A refusal of the credential ends a connection, not an attempt, so every attempt that was sent may have passed.
   return call.result.attempt_count <= (error.code() == v1::CODE_UNAUTHENTICATED ? 0 : 1);
 }

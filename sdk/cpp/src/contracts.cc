@@ -215,6 +215,7 @@ Expected<Transaction> make_courier_acceptance(Party courier, const Contract& ope
     std::vector<v1::Item> goods = open.contents;
     const std::uint64_t escrow = open.escrow.account, package_id = take_package(goods, terms);
     if (package_id == 0 || goods.empty()) return make_contract_error(open, "has been accepted or has ended");
+    if (!terms.deadline) return make_contract_error(open, "has no deadline");
     terms.shipment = {courier.account, package_id, goods[0].id(), goods[0].version() + 1};
     Transaction acceptance = begin_step(courier, open, "courier_acceptance");
     acceptance.require_time({}, terms.deadline).set_attributes(escrow, open.item.id(), internal::encode_terms(terms));
@@ -248,7 +249,8 @@ Expected<Transaction> make_courier_delivery(Party courier, const Contract& open,
 Expected<Transaction> make_courier_cancellation(Party actor, const Contract& open) {
   return build_step<Courier>(open, [&](const Courier& terms) {
     Transaction cancellation = begin_step(actor, open, "courier_cancellation");
-    if (actor.account != (terms.shipment ? terms.shipment->courier : terms.issuer)) cancellation.require_time(terms.deadline, {});
+    if (actor.account != (terms.shipment ? terms.shipment->courier : terms.issuer))
+      cancellation.require_time(terms.deadline.value_or(TimeBound::value_type::max()), {});
     std::vector<v1::Item> goods = open.contents;
     if (const std::uint64_t package_id = take_package(goods, terms)) cancellation.burn_stack(open.escrow.account, package_id);
     add_payments(cancellation, open.escrow.account, terms.issuer, terms.currency,

@@ -42,6 +42,7 @@ SubmitStatus list_items(Client& client, std::uint64_t account, const ItemFilter&
   v1::AccountQuery query;
   query.set_account(account);
   query.set_item_limit(kInventoryPageSize);
+  query.set_lease_version(true);
   query.set_item_type(filter.type);
   if (filter.container_id) query.set_container_id(*filter.container_id);
   return submit_page(client, make_read(std::move(query)), advance_item_page, std::make_shared<PageHandler>(std::move(handler)));

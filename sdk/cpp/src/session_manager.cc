@@ -48,14 +48,15 @@ void SessionManager::remove_all_sessions(const std::shared_ptr<const v1::Respons
   while (!entries_.empty()) {
     Entry& entry = entries_.begin()->second;
     entry.state->is_live = false;
-    end_session(entry, failure, Outcome::kUnknown);
+    end_session(entry, failure);
   }
 }
 
-void SessionManager::end_session(Entry& entry, const std::shared_ptr<const v1::Response>& failure, Outcome outcome) {
+void SessionManager::end_session(Entry& entry, const std::shared_ptr<const v1::Response>& failure) {
   const bool was_live = entry.state->is_live.exchange(false);
   if (!entry.opening.empty()) {
-    entry.opening.front().result.outcome = outcome;
+    // The open has committed, and has revoked the earlier session.
+    entry.opening.front().result.outcome = Outcome::kUnknown;
     entry.opening.front().result.response = failure;
     engine_.post_calls(std::move(entry.opening));
   } else if (was_live) {
@@ -159,7 +160,7 @@ void SessionManager::finish_subscribe(Entry& entry, const Call& subscribe) {
     entry.filter.advance_resume_timestamp(result.response->timestamp());
     engine_.post_calls(std::exchange(entry.opening, {}));
   } else if (result.outcome == Outcome::kRejected || !entry.opening.empty()) {
-    end_session(entry, result.response, result.outcome);
+    end_session(entry, result.response);
   } else {
     send_subscribe(entry);
   }

@@ -61,7 +61,7 @@ class SessionManager final : public Engine::Observer {
   void report_notification(Entry& entry, std::shared_ptr<const v1::Notification> notification);
   void report_lost_lease(const std::shared_ptr<SessionState>& state, std::uint64_t account, std::uint64_t epoch);
   // Destroys entry.
-  void end_session(Entry& entry, const std::shared_ptr<const v1::Response>& failure, Outcome outcome = Outcome::kRejected);
+  void end_session(Entry& entry, const std::shared_ptr<const v1::Response>& failure);
 
   EventLoop& loop_;
   Engine& engine_;

@@ -24,6 +24,7 @@ namespace Meridian.Conformance
             built.AddStep("price_without_currency", () => Contracts.MakeExchangeOffer(Issuer, escrow, new() { Price = 2 }, goods));
             built.AddStep("empty_stack", () => Contracts.MakeExchangeOffer(Issuer, escrow, new() { Requested = { new(1, 0) } }));
             built.AddStep("courier_without_deadline", () => Contracts.MakeCourierOffer(Issuer, escrow, new() { PackageType = 4 }, goods));
+            built.AddStep("courier_with_default_deadline", () => Contracts.MakeCourierOffer(Issuer, escrow, new() { Deadline = default(DateTimeOffset), PackageType = 4 }, goods));
             var courier = new Courier { Currency = 1, Reward = 2, Collateral = 3, Deadline = deadline.AddTicks(-(deadline.Ticks % TimeSpan.TicksPerMinute)), PackageType = 4 };
             built.AddStep("courier", () => Contracts.MakeCourierOffer(Issuer, escrow, courier, goods));
             built.AddStep("courier_without_goods", () => Contracts.MakeCourierOffer(Issuer, escrow, courier));

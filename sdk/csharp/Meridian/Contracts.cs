@@ -81,7 +81,8 @@ namespace Meridian
         /// <summary>Puts the goods and the reward in escrow. It is rejected with code 415 if the goods are 10,000 items or more, contents included.</summary>
         public static Transaction MakeCourierOffer(Party issuer, Escrow escrow, Courier terms, params V1.Item[] goods)
         {
-            if (goods.Length == 0 || terms.Deadline == null) throw new ArgumentException("goods is empty or Deadline is null, expected at least one item and a time");
+            if (goods.Length == 0 || terms.Deadline.GetValueOrDefault() == default)
+                throw new ArgumentException("goods is empty or Deadline is null or the default value, expected at least one item and a time");
             RequireStepSize("acceptance", CountAcceptanceOperations(goods.Length, terms));
             RequireAmount("Collateral", terms.Collateral, terms.Currency);
             terms = terms.Copy();
@@ -100,6 +101,7 @@ namespace Meridian
             (Courier terms, ulong escrow) = (GetTerms<Courier>(open), open.Escrow.Account);
             (V1.Item? package, List<V1.Item> goods) = SplitContents(open, terms);
             if (package == null || goods.Count == 0) throw new ArgumentException($"contract {open.Item.Id} has been accepted or has ended");
+            if (terms.Deadline == null) throw new ArgumentException($"contract {open.Item.Id} has no deadline");
             terms.Shipment = (courier.Account, package.Id, goods[0].Id, goods[0].Version + 1);
             Transaction acceptance = BeginStep(courier, open, "courier_acceptance").RequireTime(null, terms.Deadline).SetAttributes(escrow, open.Item.Id, TermsFormat.Encode(terms));
             // Inside the contract, the package would put the goods one level deeper than the offer did.
@@ -123,13 +125,13 @@ namespace Meridian
 
         /// <summary>
         /// Gives the issuer the reward, with the goods if nobody has accepted them and otherwise with the collateral. Before the deadline,
-        /// only the issuer can cancel a contract that nobody has accepted, and only the courier one that was accepted.
+        /// only the issuer can cancel a contract that nobody has accepted, and only the courier one that was accepted. A stored contract without a deadline never reaches it.
         /// </summary>
         public static Transaction MakeCourierCancellation(Party actor, Contract open)
         {
             Courier terms = GetTerms<Courier>(open);
             Transaction cancellation = BeginStep(actor, open, "courier_cancellation");
-            if (actor.Account != (terms.Shipment?.Courier ?? terms.Issuer)) cancellation.RequireTime(terms.Deadline, null);
+            if (actor.Account != (terms.Shipment?.Courier ?? terms.Issuer)) cancellation.RequireTime(terms.Deadline ?? DateTimeOffset.MaxValue, null);
             (V1.Item? package, List<V1.Item> goods) = SplitContents(open, terms);
             if (package != null) cancellation.BurnStack(open.Escrow.Account, package.Id);
             return cancellation.AddPayments(open.Escrow.Account, terms.Issuer, terms.Currency, terms.Reward, terms.Shipment == null ? 0 : terms.Collateral)

@@ -9,10 +9,13 @@ namespace Meridian
     {
         private const uint InventoryPageSize = 1000;
 
-        /// <summary>Lists the items that <paramref name="query"/> selects, in ID order, and advances it. Pages with the same version show one instant.</summary>
+        /// <summary>
+        /// Lists the items that <paramref name="query"/> selects, in ID order, and advances it. Pages with the same Version and the same LeaseVersion show one instant.
+        /// </summary>
         public static async Task ListItemsAsync(this Client client, V1.AccountQuery query, Action<V1.AccountView> consumePage)
         {
             if (query.ItemLimit == 0) query.ItemLimit = InventoryPageSize;
+            query.LeaseVersion = true;
             V1.AccountView page;
             do
             {

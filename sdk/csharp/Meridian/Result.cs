@@ -48,6 +48,9 @@ namespace Meridian
             return request.Action == null ? request : Requests.MakeResolve(request.Action);
         }
 
+        /// <summary>Returns the result of the same request after a later step has failed.</summary>
+        internal Result MakeUnknown(V1.Response failure) => new(Outcome.Unknown, failure, AttemptCount, _encodedRequest);
+
         public override string ToString() =>
             Outcome.ToString().ToLowerInvariant() + (Response.Error is { } error ? $": code {(int)error.Code}: {error.Message}" : "");
     }

@@ -94,7 +94,8 @@ Expected<Transaction> make_courier_acceptance(Party courier, const Contract& ope
 // from the deadline on.
 Expected<Transaction> make_courier_delivery(Party courier, const Contract& open, const v1::Item& package);
 // Gives the issuer the reward, with the goods if nobody has accepted them and otherwise with the collateral. Before the deadline,
-// only the issuer can cancel a contract that nobody has accepted, and only the courier one that was accepted.
+// only the issuer can cancel a contract that nobody has accepted, and only the courier one that was accepted. A stored contract
+// without a deadline never reaches it.
 Expected<Transaction> make_courier_cancellation(Party actor, const Contract& open);
 
 // Burns the inputs and the fee of craft, and puts tools, such as a blueprint, in escrow until the job ends.

@@ -18,8 +18,8 @@ struct ItemFilter {
   std::uint32_t type = 0;
 };
 
-// Lists the account's items in ID order, in response->read().accounts(0). If all pages have the same version, they show the
-// account at one instant.
+// Lists the account's items in ID order, in response->read().accounts(0). If all pages have the same version and the same
+// lease_version, they show the account at one instant.
 SubmitStatus list_items(Client& client, std::uint64_t account, const ItemFilter& filter, PageHandler handler);
 
 // Lists the provenance of an item, from query's cursor on, in response->history().

@@ -121,14 +121,13 @@ namespace Meridian.Internal
             if (codeClass == CodeClass.Rejected) return true;
             // A copy may exist with another body, lease or credential.
             if (HasCallerId) return false;
-            // Every copy has the same bytes.
-            if (error.Code is V1.Code.InvalidArgument or V1.Code.LimitExceeded) return true;
             if (codeClass == CodeClass.Fenced)
             {
                 // An OpenSession has committed. Every copy of an action names the same lease, which is never live again once it was granted.
                 V1.Request request = DecodeRequest();
                 return request.OpenSession == null && (Codes.FindStaleLease(request, error)?.Epoch ?? 0) <= error.CurrentEpoch;
             }
+            // Even the same bytes can be valid on another node, which has another release or knows another cluster version.
             // A refusal of the credential ends a connection, not an attempt, so every attempt that was sent may have passed.
             return AttemptCount <= (error.Code == V1.Code.Unauthenticated ? 0 : 1);
         }

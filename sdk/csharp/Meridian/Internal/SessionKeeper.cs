@@ -6,7 +6,7 @@ using System.Threading.Tasks;
 
 namespace Meridian.Internal
 {
-    /// <summary>Renews one session, keeps its subscription, and reports what it loses. Only the event loop calls its methods.</summary>
+    /// <summary>Renews one session, keeps its subscription, and reports what it loses. Once it has started, only the event loop calls its methods.</summary>
     internal sealed class SessionKeeper
     {
         public const string RenewalRefusedMessage = "the session cannot be renewed, and keeps its leases until it expires or is replaced";
@@ -17,6 +17,7 @@ namespace Meridian.Internal
 
         private readonly Client _client;
         private readonly SessionOptions _options;
+        private readonly Result _opening;
         private readonly EventLoop.Timer _renewalTimer, _subscriptionTimer;
         // The phase keeps instances that start or recover together from renewing, and changing nodes, together.
         private readonly double _renewalInterval, _renewalPhase;
@@ -32,10 +33,11 @@ namespace Meridian.Internal
         private int _queuedNotificationCount, _queuedOverflowCount;
         private volatile bool _isLive = true, _isRenewalRefused;
 
-        public SessionKeeper(Client client, SessionOptions options, V1.SessionResult opened)
+        public SessionKeeper(Client client, SessionOptions options, Result opening)
         {
+            V1.SessionResult opened = opening.Response.Session!;
             double timeout = opened.TimeoutMs == 0 ? options.Timeout.TotalMilliseconds : opened.TimeoutMs;
-            (_client, _options, Id) = (client, options, opened.Session!);
+            (_client, _options, _opening, Id) = (client, options, opening, opened.Session!);
             (_renewalInterval, _renewalPhase) = (timeout / RenewalsPerTimeout, Clock.DrawDuration(timeout));
             (_renewalTimer, _subscriptionTimer) = (new EventLoop.Timer(client.Loop, SendRenewal), new EventLoop.Timer(client.Loop, SendSubscribe));
         }
@@ -71,7 +73,13 @@ namespace Meridian.Internal
         public void HandleClientClose()
         {
             Stop();
-            if (!Started.IsCompleted) _started.SetException(new SubmitException(V1.Code.Unavailable, Mailbox.ClosedMessage));
+            FailOpening();
+        }
+
+        /// <summary>Fails <see cref="Started"/>, by default for a closed client. The open has committed and has revoked the earlier session, so the outcome is unknown.</summary>
+        public void FailOpening(V1.Response? failure = null)
+        {
+            if (!Started.IsCompleted) _started.SetException(new CallException(_opening.MakeUnknown(failure ?? Codes.MakeFailure(V1.Code.Unavailable, Mailbox.ClosedMessage))));
         }
 
         /// <summary>Takes the result of a call of this session that has a 3xx code.</summary>
@@ -188,7 +196,7 @@ namespace Meridian.Internal
         {
             bool wasLive = _isLive;
             Stop();
-            if (!Started.IsCompleted) _started.SetException(new CallException(cause));
+            FailOpening(cause.Response);
             if (!wasLive || Started.IsFaulted) return;
             // Any other code does not show the session's end, so no attempt of its calls may follow OnRevoked.
             _isRenewalRefused = cause.Code != V1.Code.SessionRevoked;

@@ -18,7 +18,7 @@ namespace Meridian.Internal
 
         public async Task<Session> OpenSessionAsync(SessionOptions options)
         {
-            V1.SessionResult? opened = null;
+            Result? opened = null;
             while (opened == null)
             {
                 (byte[]? unknownId, bool hasOthers) = TakeUnknownId(options.Location);
@@ -27,13 +27,13 @@ namespace Meridian.Internal
                 else opened = await SendOpenAsync(options, unknownId).ConfigureAwait(false);
             }
             var keeper = new SessionKeeper(_client, options, opened);
-            if (!_client.Loop.Post(keeper.Start)) throw new SubmitException(V1.Code.Unavailable, Mailbox.ClosedMessage);
+            if (!_client.Loop.Post(keeper.Start)) keeper.FailOpening();
             await keeper.Started.ConfigureAwait(false);
-            return new Session(_client, keeper, opened);
+            return new Session(_client, keeper, opened.Response.Session!);
         }
 
         // Returns null if the earlier request unknownId is closed, or has a session that is of no use to the caller.
-        private async Task<V1.SessionResult?> SendOpenAsync(SessionOptions options, byte[]? unknownId)
+        private async Task<Result?> SendOpenAsync(SessionOptions options, byte[]? unknownId)
         {
             var open = new V1.OpenSession
             {
@@ -46,7 +46,7 @@ namespace Meridian.Internal
             bool isObsolete = result.Code == V1.Code.RequestIdConflict || result.Code.GetClass() is CodeClass.Fenced or CodeClass.Rejected;
             if (isObsolete && unknownId != null) return null;
             if (!isObsolete && result.Outcome != Outcome.Committed && (unknownId != null || result.Outcome == Outcome.Unknown)) AddUnknownId(options.Location, open.RequestId);
-            return result.RequireCommit().Session ?? throw new CallException(result);
+            return result.RequireCommit().Session != null ? result : throw new CallException(result);
         }
 
         private async Task ResolveOpenAsync(ulong location, byte[] requestId)
