@@ -74,28 +74,47 @@ func (s *Service) tallyCheckpoint(ctx context.Context, slot command.Slot) (*shar
 	return s.queryShardWithRetries(ctx, to, shardRequest{operation: operationTallyRows}, rowScanTimeout)
 }
 
-// verifyUnmerged returns errShardsMerged if a shard has merged since its snapshot. A split may have restored the slots since,
-// but the supply counters of both shards are then in the lower one. See journal/bugs/audit-across-a-merge-and-a-split.md.
+// verifyUnmerged returns errShardsMerged if a shard, or one that was split from it, has merged since its snapshot. Later splits may
+// have restored the slots, but supply counters have then moved. See journal/bugs/audit-across-a-merge-and-a-split.md.
 func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(s.concurrency)
 	for _, snapshot := range snapshots {
 		group.Go(func() error {
-			to := target{slot: snapshot.slots.First, class: routing.ClassBulk}
-			present, err := s.queryShardWithRetries(ctx, to, shardRequest{operation: operationGetClock}, defaultCallTimeout)
-			if err == nil && present.next != nil && snapshot.next != nil && *present.next != *snapshot.next {
-				return errShardsMerged
+			for slot := snapshot.slots.First; slot <= snapshot.slots.Last; {
+				to := target{slot: slot, class: routing.ClassBulk}
+				present, err := s.queryShardWithRetries(ctx, to, shardRequest{operation: operationGetClock}, defaultCallTimeout)
+				if err != nil {
+					return err
+				}
+				if mayHaveMerged(snapshot.next, present.next, slot == snapshot.slots.First) {
+					return errShardsMerged
+				}
+				slot = present.slots.Last + 1
 			}
-			return err
+			return nil
 		})
 	}
 	return group.Wait()
 }
 
-// identifyShard returns the shard's ID as a shardReply.next, which earlier releases omit and ignore. The shard of a
-// first slot keeps its ID at a split, and gets a new one at a merge.
+// mayHaveMerged compares the results of identifyShard for a snapshot and for a present shard in its slots.
+func mayHaveMerged(snapshot, present *history.Position, hasFirstSlot bool) bool {
+	switch {
+	case snapshot == nil || present == nil:
+		return false
+	case hasFirstSlot:
+		// The shard of a first slot keeps its ID at a split, and gets a new one at a merge.
+		return present.TransactionID != snapshot.TransactionID
+	default:
+		return present.Timestamp > snapshot.Timestamp
+	}
+}
+
+// identifyShard returns a shardReply.next, which earlier releases omit and ignore. It has the shard's ID, and a number that
+// rises with each merge in the shard's slot map: a split adds a version and a range, and a merge adds a version and removes a range.
 func (s *Source) identifyShard() *history.Position {
-	return &history.Position{TransactionID: uint64(s.Shard)}
+	return &history.Position{TransactionID: uint64(s.Shard), Timestamp: int64(s.SlotMapVersion) - int64(s.SlotMapRangeCount)}
 }
 
 // addSnapshot takes the tally out of reply.

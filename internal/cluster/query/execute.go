@@ -24,9 +24,11 @@ const maxUntrimmedBytes = 256
 
 // Source is the state of a shard at the instant when a query's barrier was met.
 type Source struct {
-	Shard          command.ShardID
-	Slots          command.SlotRange
-	SlotMapVersion uint64
+	Shard command.ShardID
+	Slots command.SlotRange
+	// SlotMapVersion and SlotMapRangeCount describe the shard's own slot map.
+	SlotMapVersion    uint64
+	SlotMapRangeCount int
 	// Clock is at least the timestamp of every applied transaction.
 	Clock int64
 	// ClosedTimestamp is such that History has every part up to it.
@@ -112,7 +114,7 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	case operationReadScan:
 		return s.readScan(request, reply)
 	case operationCloseScan:
-		s.Scans.RemoveScan(request.key)
+		s.Scans.CloseScan(request.key, s.Time)
 		return nil
 	case operationTallyRows:
 		return s.tallyRows(reply)

@@ -64,7 +64,8 @@ type feedCursor struct {
 	hasBacklog bool
 	// largeRecordBytes, if it is not 0, is the size of the unread record at through + 1.
 	largeRecordBytes int
-	// parts has not been sent, and is in ascending order.
+	// parts has not been sent, and is in ascending order. It has all that slots have up to through, and nothing of other
+	// slots, so a cursor can drop parts and read them again without regard to the other cursors.
 	parts []feedPart
 }
 
@@ -201,6 +202,14 @@ func (f *feed) joinMergedCursors() {
 	}
 }
 
+// splitAfter moves the slots above lastSlot, with their share of the unsent parts, to a new cursor.
+func (c *feedCursor) splitAfter(lastSlot command.Slot) *feedCursor {
+	upper := &feedCursor{slots: command.SlotRange{First: lastSlot + 1, Last: c.slots.Last}, through: c.through, hasBacklog: true}
+	c.slots.Last = lastSlot
+	c.parts, upper.parts = selectParts(c.parts, c.slots), selectParts(c.parts, upper.slots)
+	return upper
+}
+
 func (c *feedCursor) countPartsThrough(timestamp int64) int {
 	return sort.Search(len(c.parts), func(index int) bool { return c.parts[index].Timestamp > timestamp })
 }
@@ -223,8 +232,7 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 		return nil, 0, err
 	}
 	if cursor.lastShardSlot = reply.slots.Last; reply.slots.Last < cursor.slots.Last {
-		remainder = &feedCursor{slots: command.SlotRange{First: reply.slots.Last + 1, Last: cursor.slots.Last}, through: cursor.through, hasBacklog: true}
-		cursor.slots.Last = reply.slots.Last
+		remainder = cursor.splitAfter(reply.slots.Last)
 	}
 	cursor.parts = slices.Grow(cursor.parts, len(reply.entries))
 	for _, entry := range reply.entries {

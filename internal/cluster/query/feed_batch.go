@@ -14,6 +14,16 @@ type feedPart struct {
 
 func (p feedPart) getSizeBytes() int { return maxEntryHeaderBytes + len(p.Body) }
 
+// selectParts returns a new list of what parts report of slots.
+func selectParts(parts []feedPart, slots command.SlotRange) (selected []feedPart) {
+	for _, part := range parts {
+		if part.slots = intersectSlots(part.slots, slots); part.slots.First <= part.slots.Last {
+			selected = append(selected, part)
+		}
+	}
+	return selected
+}
+
 func getTotalBytes(parts []feedPart) (sizeBytes int) {
 	for _, part := range parts {
 		sizeBytes += part.getSizeBytes()

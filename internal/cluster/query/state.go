@@ -58,7 +58,7 @@ func (s *Service) ScanState(ctx context.Context, send func(*meridianv1.StateBatc
 	return group.Wait()
 }
 
-// openScan replaces any earlier scan of the export on the shard of slot, so every reply's clock counts for the cut.
+// openScan counts the clock of every reply for the cut, which is then at least that of whichever checkpoint the shard has kept.
 func (e *stateExport) openScan(ctx context.Context, slot command.Slot) (*shardReply, error) {
 	to := target{slot: slot, class: routing.ClassBulk, barrier: command.BarrierCheckpoint}
 	reply, err := e.service.queryShardWithRetries(ctx, to, shardRequest{operation: operationOpenScan, key: e.scanID}, retryTimeout)
@@ -85,7 +85,8 @@ func (e *stateExport) sendPage(ctx context.Context, slots command.SlotRange, cur
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.tally) == 0 {
+	// A late copy of the opening call may have given the scan to a half of the shard.
+	if len(reply.tally) == 0 || len(cursor) == 0 && reply.slots != slots {
 		return nil, statescan.ErrScanLost
 	}
 	reader, batch := codec.NewReader(reply.tally), &meridianv1.StateBatch{}
@@ -104,7 +105,9 @@ func (e *stateExport) closeScans(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), defaultCallTimeout)
 	defer cancel()
 	_, _ = queryAllSlots(ctx, e.service.listShardSlots(), e.service.concurrency, func(ctx context.Context, slots command.SlotRange) (struct{}, command.SlotRange, error) {
-		_, _ = e.service.queryShard(ctx, makeSlotTarget(slots.First), shardRequest{operation: operationCloseScan, key: e.scanID})
+		if reply, err := e.service.queryShard(ctx, makeSlotTarget(slots.First), shardRequest{operation: operationCloseScan, key: e.scanID}); err == nil {
+			slots = reply.slots
+		}
 		return struct{}{}, slots, nil
 	})
 }
@@ -113,7 +116,7 @@ func (s *Source) openScan(request *shardRequest) error {
 	if s.RetainRows == nil {
 		return errors.New("a scan of the state needs a checkpoint barrier")
 	}
-	scan := &statescan.Scan{Rows: s.Rows, Slots: s.Slots, ClosedTimestamp: s.ClosedTimestamp, Included: map[history.Position]bool{}}
+	scan := &statescan.Scan{Rows: s.Rows, Slots: s.Slots, Clock: s.Clock, ClosedTimestamp: s.ClosedTimestamp, Included: map[history.Position]bool{}}
 	err := s.History.Scan(s.ClosedTimestamp, math.MaxInt64, func(entry history.Entry) error {
 		scan.Included[entry.Position] = true
 		return nil
@@ -129,7 +132,8 @@ func (s *Source) readScan(request *shardRequest, reply *shardReply) error {
 	err := s.Scans.UseScan(request.key, s.Time, func(scan *statescan.Scan) error {
 		batch, next, err := scan.ReadPage([]byte(request.kind), func(visit func(*meridianv1.TransactionRecord)) error {
 			// After a split, the later records of some of the scan's slots are on another shard.
-			if s.Slots != scan.Slots || s.ClosedTimestamp < request.maxTimestamp {
+			// A checkpoint from after the cut is that of a late copy of the opening call, and cannot be corrected.
+			if s.Slots != scan.Slots || s.ClosedTimestamp < request.maxTimestamp || scan.Clock > request.maxTimestamp {
 				return statescan.ErrScanLost
 			}
 			return s.History.Scan(scan.ClosedTimestamp, request.maxTimestamp, makeRecordVisitor(scan.Slots, visit))

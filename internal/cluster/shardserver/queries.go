@@ -104,7 +104,7 @@ func (s *Server) captureSource() query.Source {
 	return query.Source{
 		Catalog: catalog, EnforcedCatalogVersion: enforcedCatalogVersion,
 		Fail: s.fail, Imports: &s.queries.imports, Scans: &s.queries.scans, Time: s.options.Runtime.MonotonicTime(),
-		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
+		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version, SlotMapRangeCount: len(s.shard.SlotMap().Ranges),
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
 		Lineage: s.lifecycle.lineage, IsRestoring: s.lifecycle.isRestored,
 	}

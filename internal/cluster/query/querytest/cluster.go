@@ -19,7 +19,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
@@ -27,7 +26,7 @@ import (
 const retryInterval = 2 * time.Millisecond
 
 // Cluster is a routing.Cluster of real shard servers on an in-memory file system. Its GetSlotMap never
-// learns of a split, like that of a node with outdated topology.
+// learns of a split or a merge, like that of a node with outdated topology.
 type Cluster struct {
 	Queries *query.Service
 	FS      vfs.FS
@@ -56,7 +55,7 @@ func Start(t testing.TB, shardCount int) *Cluster {
 	c.options = shardserver.Options{
 		Runtime: c.system, FS: c.FS, Packets: c, Cluster: c, Cache: store.NewCache(1 << 20), MemoryLimitBytes: func() int64 { return 64 << 20 },
 		History: history.Options{SegmentBytes: 16 << 10, MemtablePostingCount: 200}, OnSplit: c.startChild,
-		QueryLimiter: new(shardserver.QueryLimiter),
+		QueryLimiter: new(shardserver.QueryLimiter), Merges: &shardserver.MergeCombiner{Create: c.startMergedShard},
 	}
 	c.openShards()
 	t.Cleanup(func() {
@@ -111,29 +110,6 @@ func (c *Cluster) Restart(modify func(rows *store.Store)) {
 		rows.Close()
 	}
 	c.openShards()
-}
-
-// Split divides the shard that owns slot in half, and returns when the new shard runs.
-func (c *Cluster) Split(slot command.Slot) {
-	current := c.slotMap.Load()
-	index := slices.IndexFunc(current.Ranges, func(found command.ShardRange) bool { return found.Slots.Contains(slot) })
-	parent, child := current.Ranges[index], current.Ranges[index]
-	parent.Slots.Last = (parent.Slots.First + parent.Slots.Last) / 2
-	child.Shard, child.Slots.First = command.ShardID(len(current.Ranges)+1), parent.Slots.Last+1
-	next := &command.SlotMap{Version: current.Version + 1, Ranges: slices.Replace(slices.Clone(current.Ranges), index, index+1, parent, child)}
-	for c.slotMap.Load() == current {
-		c.findServer(parent.Shard).ProposeSplit(shard.Split{SlotMap: next, Child: child.Shard})
-		time.Sleep(10 * retryInterval)
-	}
-}
-
-func (c *Cluster) startChild(child shardserver.Child, done func()) {
-	if err := c.FS.Rename(child.Directory, getDirectory(child.Child)); err != nil {
-		panic(err)
-	}
-	c.openShard(child.Child, child.Index)
-	c.slotMap.Store(child.SlotMap)
-	done()
 }
 
 func (c *Cluster) findServer(id command.ShardID) *shardserver.Server {

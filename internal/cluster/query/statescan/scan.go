@@ -23,7 +23,7 @@ const (
 	rowBytes     = 48
 )
 
-// The first byte of a cursor. An empty cursor is the start of phaseAccounts.
+// A cursor has the scan's ClosedTimestamp, and then one of these bytes. An empty cursor is the start of phaseAccounts.
 const (
 	// phaseAccounts and phaseOrders are followed by the next key, and phaseChanges by the index of the next changed row.
 	phaseAccounts byte = iota
@@ -35,9 +35,9 @@ const (
 type Scan struct {
 	Rows  rows.Reader
 	Slots command.SlotRange
-	// The checkpoint has every transaction up to ClosedTimestamp, and of the later ones those in Included.
-	ClosedTimestamp int64
-	Included        map[history.Position]bool
+	// The checkpoint has every transaction up to ClosedTimestamp, and of the later ones those in Included, which end at Clock.
+	ClosedTimestamp, Clock int64
+	Included               map[history.Position]bool
 
 	mutex sync.Mutex
 	// changes is nil until the first page.
@@ -49,7 +49,21 @@ type Scan struct {
 type RecordReader func(visit func(*meridianv1.TransactionRecord)) error
 
 // ReadPage returns the rows from cursor on, and the next cursor, which is empty at the end. It calls readRecords until that has succeeded once.
+// It returns ErrScanLost for the cursor of an earlier leader's scan, whose pages have left other rows to their last phase.
 func (s *Scan) ReadPage(cursor []byte, readRecords RecordReader) (batch *meridianv1.StateBatch, next []byte, err error) {
+	prefix := binary.BigEndian.AppendUint64(nil, uint64(s.ClosedTimestamp))
+	position, isOwn := bytes.CutPrefix(cursor, prefix)
+	if len(cursor) > 0 && !isOwn {
+		return nil, nil, ErrScanLost
+	}
+	if batch, next, err = s.readPageAt(position, readRecords); len(next) > 0 {
+		next = append(prefix, next...)
+	}
+	return batch, next, err
+}
+
+// readPageAt is ReadPage for cursors without their timestamp.
+func (s *Scan) readPageAt(cursor []byte, readRecords RecordReader) (batch *meridianv1.StateBatch, next []byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.changes == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -62,5 +63,17 @@ func TestTableReleasesRowsOnlyAfterTheirLastUse(t *testing.T) {
 	})
 	if err := table.UseScan(0, 0, nil); !errors.Is(err, ErrScanLost) || releaseCount != maxScanCount+1 {
 		t.Errorf("error %v after %d releases, expected ErrScanLost after %d", err, releaseCount, maxScanCount+1)
+	}
+}
+
+func TestScanRefusesTheCursorOfAnotherCheckpoint(t *testing.T) {
+	readNoRecords := func(func(*meridianv1.TransactionRecord)) error { return nil }
+	first, second := &Scan{Rows: rows.NewMemory(), ClosedTimestamp: 10}, &Scan{Rows: rows.NewMemory(), ClosedTimestamp: 20}
+	_, cursor, _ := first.ReadPage(nil, readNoRecords)
+	if _, _, err := first.ReadPage(cursor, readNoRecords); err != nil || len(cursor) == 0 {
+		t.Fatalf("the scan returned %v for its own cursor %x", err, cursor)
+	}
+	if _, _, err := second.ReadPage(cursor, readNoRecords); !errors.Is(err, ErrScanLost) {
+		t.Errorf("the other scan returned %v, expected ErrScanLost", err)
 	}
 }

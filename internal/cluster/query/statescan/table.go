@@ -3,6 +3,7 @@ package statescan
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 )
@@ -21,6 +22,8 @@ var ErrScanLost = errors.New("the shard no longer has the export's checkpoint: i
 type Table struct {
 	mutex   sync.Mutex
 	entries map[uint64]*tableEntry
+	// closeTimes has the scans that were closed in the last idleTimeout, which a late call must not open again.
+	closeTimes map[uint64]time.Duration
 }
 
 type tableEntry struct {
@@ -37,11 +40,14 @@ func (e *tableEntry) release() {
 	}
 }
 
-// AddScan replaces any scan with id, and calls releaseRows once scan is no longer read.
+// AddScan calls releaseRows once scan is no longer read. It keeps an earlier scan with id instead, since calls can arrive late or twice.
 func (t *Table) AddScan(id uint64, scan *Scan, now time.Duration, releaseRows func()) error {
-	t.RemoveScan(id)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if _, isClosed := t.closeTimes[id]; isClosed || t.entries[id] != nil {
+		releaseRows()
+		return nil
+	}
 	if len(t.entries) >= maxScanCount {
 		releaseRows()
 		return fmt.Errorf("%d exports of the state are running, which is the limit", maxScanCount)
@@ -71,23 +77,32 @@ func (t *Table) UseScan(id uint64, now time.Duration, use func(*Scan) error) err
 	return use(entry.scan)
 }
 
-// RemoveScan ignores an unknown id.
-func (t *Table) RemoveScan(id uint64) {
-	t.removeScans(func(other uint64, _ *tableEntry) bool { return other == id })
+// CloseScan accepts an unknown id.
+func (t *Table) CloseScan(id uint64, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.closeTimes == nil {
+		t.closeTimes = map[uint64]time.Duration{}
+	}
+	t.closeTimes[id] = now
+	t.removeScan(id)
 }
 
 // RemoveIdleScans removes all scans if now is the highest duration.
 func (t *Table) RemoveIdleScans(now time.Duration) {
-	t.removeScans(func(_ uint64, entry *tableEntry) bool { return now-entry.useTime > idleTimeout })
-}
-
-func (t *Table) removeScans(isRemoved func(uint64, *tableEntry) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.closeTimes, func(_ uint64, closeTime time.Duration) bool { return now-closeTime > idleTimeout })
 	for id, entry := range t.entries {
-		if isRemoved(id, entry) {
-			delete(t.entries, id)
-			entry.release()
+		if now-entry.useTime > idleTimeout {
+			t.removeScan(id)
 		}
+	}
+}
+
+func (t *Table) removeScan(id uint64) {
+	if entry := t.entries[id]; entry != nil {
+		delete(t.entries, id)
+		entry.release()
 	}
 }
