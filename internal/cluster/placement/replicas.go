@@ -39,9 +39,18 @@ func (p *planner) findTargetBelow(others []replica, maxLoad float64, isCopied bo
 	return best
 }
 
+// findReplacement takes a worse site at once only for a voter that is lost, without which the group depends on its sites anyway.
 func (p *planner) findReplacement(g *group, source *node) *node {
-	return p.findTarget(g.listOtherReplicas(source), func(n *node) bool { return n != source })
+	others, replaced := g.listOtherReplicas(source), g.replicas[g.findReplica(source)]
+	target := p.findTarget(others, func(n *node) bool { return n != source })
+	if isUrgent := replaced.isLost() && !replaced.IsIncoming; target != nil && !isUrgent && p.awaitsNodeInBetterSite(others, target) {
+		return nil
+	}
+	return target
 }
+
+// isLost reports whether r will not catch up on its node.
+func (r replica) isLost() bool { return r.node.IsDead || r.LacksSpace }
 
 // moveReplica replaces the replica on source with one on target.
 func (p *planner) moveReplica(g *group, source, target *node, reason string) {
@@ -66,7 +75,7 @@ func (p *planner) addReplicas(g *group, isCopied bool) bool {
 	replicas := g.listOtherReplicas(nil)
 	for len(replicas) < p.ReplicaCount {
 		target := p.findTargetBelow(replicas, math.Inf(1), isCopied, func(*node) bool { return true })
-		if target == nil {
+		if target == nil || isCopied && len(replicas)+1 == p.ReplicaCount && p.awaitsNodeInBetterSite(replicas, target) {
 			return false
 		}
 		replicas = append(replicas, replica{Replica{Node: target.ID, IsIncoming: isCopied, IsCurrent: !isCopied}, target})
@@ -82,24 +91,46 @@ func (p *planner) addReplicas(g *group, isCopied bool) bool {
 }
 
 // removeReplicas cuts the placement of g to the replica count in one step, and reports false if one that would remain is not current.
+// If the replicas that are not lost allow a placement that survives the loss of any site, it waits for those.
 func (p *planner) removeReplicas(g *group) bool {
-	kept := g.listOtherReplicas(nil)
-	for len(kept) > p.ReplicaCount {
-		getPenalty := func(removed replica) int {
-			return p.sites.getPlacementPenalty(slices.DeleteFunc(slices.Clone(kept), func(r replica) bool { return r == removed }))
-		}
-		removed := slices.MinFunc(kept, func(a, b replica) int {
-			return cmp.Or(compareBools(a.IsCurrent, b.IsCurrent), compareBools(a.node.IsActive, b.node.IsActive), getPenalty(a)-getPenalty(b),
-				compareBools(a == kept[0], b == kept[0]), cmp.Compare(b.node.getReplicaLoad(), a.node.getReplicaLoad()))
-		})
-		kept = slices.DeleteFunc(kept, func(r replica) bool { return r == removed })
+	kept := p.chooseKeptReplicas(g, true)
+	if p.sites.countSurplus(kept) > 0 {
+		kept = p.chooseKeptReplicas(g, false)
 	}
-	if slices.ContainsFunc(kept, func(r replica) bool { return !r.IsCurrent }) {
+	// An incoming replica may take over from a lost voter, as in a move.
+	mayKeepIncoming := len(g.FormerVoters) == 0 &&
+		!slices.ContainsFunc(g.replicas, func(r replica) bool { return !slices.Contains(kept, r) && !r.IsIncoming && !r.isLost() })
+	isUsable := func(r replica) bool {
+		return r.IsCurrent || mayKeepIncoming && r.IsIncoming && r.node.IsHealthy && !r.isLost()
+	}
+	if slices.ContainsFunc(kept, func(r replica) bool { return !isUsable(r) }) {
 		return false
 	}
 	g.setReplicas(kept)
 	p.sortCandidates()
 	return true
+}
+
+// chooseKeptReplicas returns the best replicas of g. IsCurrent is one sample, and often false for a healthy follower under load, so
+// ranksSitesFirst puts the sites before it.
+func (p *planner) chooseKeptReplicas(g *group, ranksSitesFirst bool) []replica {
+	kept := g.listOtherReplicas(nil)
+	listWithout := func(removed replica) []replica {
+		return slices.DeleteFunc(slices.Clone(kept), func(r replica) bool { return r == removed })
+	}
+	for len(kept) > p.ReplicaCount {
+		kept = listWithout(slices.MinFunc(kept, func(a, b replica) int {
+			withoutA, withoutB, surplusOrder := listWithout(a), listWithout(b), 0
+			if ranksSitesFirst {
+				surplusOrder = p.sites.countSurplus(withoutA) - p.sites.countSurplus(withoutB)
+			}
+			return cmp.Or(compareBools(!a.isLost(), !b.isLost()), surplusOrder, compareBools(!a.IsIncoming, !b.IsIncoming),
+				compareBools(a.IsCurrent, b.IsCurrent), compareBools(a.node.IsActive, b.node.IsActive),
+				p.sites.getPlacementPenalty(withoutA)-p.sites.getPlacementPenalty(withoutB),
+				compareBools(a == kept[0], b == kept[0]), cmp.Compare(b.node.getReplicaLoad(), a.node.getReplicaLoad()))
+		}))
+	}
+	return kept
 }
 
 // compareBools orders false before true.
@@ -126,8 +157,9 @@ func (p *planner) repairReplicas() {
 
 func (p *planner) resizeGroup(g *group) (isResized bool) {
 	previousCount := len(g.replicas)
+	isMoveStalled := slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming && r.isLost() })
 	switch {
-	case previousCount == p.ReplicaCount || g.IsSplitting || len(g.FormerVoters) > 0:
+	case previousCount == p.ReplicaCount || g.IsSplitting || len(g.FormerVoters) > 0 && !isMoveStalled:
 	case previousCount > p.ReplicaCount:
 		isResized = p.removeReplicas(g)
 	case !slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming }):
@@ -141,7 +173,7 @@ func (p *planner) resizeGroup(g *group) (isResized bool) {
 }
 
 func (p *planner) replaceReplica(g *group) {
-	if !slices.ContainsFunc(g.replicas, func(r replica) bool { return r.node.IsDead || r.LacksSpace || !r.node.IsActive }) {
+	if !slices.ContainsFunc(g.replicas, func(r replica) bool { return r.isLost() || !r.node.IsActive }) {
 		return
 	}
 	// A replica that never arrived is replaced first, since the others wait for it.
@@ -156,7 +188,7 @@ func (p *planner) replaceReplica(g *group) {
 	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return r.LacksSpace }, "the node lacks space, or its disk hangs"):
 	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return !r.node.IsActive }, "the node is drained"):
 	default:
-		switch index := slices.IndexFunc(sources, func(r replica) bool { return r.IsIncoming && (r.node.IsDead || r.LacksSpace) }); {
+		switch index := slices.IndexFunc(sources, func(r replica) bool { return r.IsIncoming && r.isLost() }); {
 		case index < 0:
 		case len(g.FormerVoters) > 0:
 			p.cancelBlockingMove(g, sources[index].node)

@@ -5,19 +5,20 @@ import "slices"
 // leadingSiteCount is the number of Cluster.LeaderSites in which every shard has a replica: one to lead, and one to take over.
 const leadingSiteCount = 2
 
+// surplusPenalty is that of each replica too many in one site.
+const surplusPenalty = 1 << leadingSiteCount
+
 // siteTable rates how well a placement is spread over the sites.
 type siteTable struct {
 	// candidateSites holds the sites with a node that may get a replica.
 	candidateSites []int
 	leadingSites   []int
-	// maxReplicaCount is the most replicas whose loss leaves a majority.
-	maxReplicaCount int
 }
 
 // newSiteTable also sets the site and the siteRank of the nodes of p. While an active node has no site, all count as in one:
 // the labels of a running cluster arrive one node at a time, and must not move replicas until they are complete.
 func newSiteTable(p *planner) siteTable {
-	t := siteTable{maxReplicaCount: p.ReplicaCount / 2}
+	var t siteTable
 	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.IsActive && n.Site == "" }) {
 		return t
 	}
@@ -50,9 +51,11 @@ func (t *siteTable) getPenalty(replicas []replica, site int) (penalty int) {
 	}
 	sites = append(sites, site)
 	slices.Sort(sites)
-	for index := t.maxReplicaCount; index < len(sites); index++ {
-		if sites[index] == sites[index-t.maxReplicaCount] {
-			penalty += 1 << leadingSiteCount
+	// The limit is that of these replicas, since a group can move while it waits for another replica count.
+	maxSiteReplicaCount := max(1, (len(sites)-1)/2)
+	for index := maxSiteReplicaCount; index < len(sites); index++ {
+		if sites[index] == sites[index-maxSiteReplicaCount] {
+			penalty += surplusPenalty
 		}
 	}
 	for rank, leading := range t.leadingSites {
@@ -65,6 +68,27 @@ func (t *siteTable) getPenalty(replicas []replica, site int) (penalty int) {
 
 func (t *siteTable) getPlacementPenalty(replicas []replica) int {
 	return t.getPenalty(replicas[1:], replicas[0].node.site)
+}
+
+// countSurplus returns how many of replicas would have to leave their site before the others survive its loss.
+func (t *siteTable) countSurplus(replicas []replica) int {
+	return t.getPlacementPenalty(replicas) / surplusPenalty
+}
+
+// awaitsNodeInBetterSite reports whether a replica on target beside others would be one too many in its site only because a node
+// is down. That node will soon be back, or dead.
+func (p *planner) awaitsNodeInBetterSite(others []replica, target *node) bool {
+	return p.sites.getPenalty(others, target.site) >= surplusPenalty && slices.ContainsFunc(p.nodes, func(n *node) bool {
+		isDown := !n.IsHealthy && !n.CanTakeReplicas && !n.HasUnwritableDisk
+		return n.IsActive && isDown && !n.IsDead && !sharesRack(n, others) && p.sites.getPenalty(others, n.site) < surplusPenalty
+	})
+}
+
+// SpreadOverSites returns only those decisions of Plan that the sites require, also if cluster.IsPaused.
+func SpreadOverSites(cluster Cluster) []Decision {
+	p := newPlanner(cluster)
+	p.spreadOverSites()
+	return p.decisions
 }
 
 // spreadOverSites moves a replica of each group that the loss of one site would stop, or that has none in a leading site.

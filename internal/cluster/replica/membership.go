@@ -280,8 +280,10 @@ func (g *group) canSwitchVoters(next []ID, nodeCount int) bool {
 	}) {
 		return false
 	}
-	// The loss of either of two voters ends the group, so a new voter waits until there can be three.
-	return (len(next) != 2 || nodeCount == 2) && len(next) >= min(len(present), nodeCount) &&
+	// An even number of voters tolerates no more failures than one fewer, and half of them may be in one site. So a new voter
+	// waits until there can be an odd number.
+	isEvenGrowth := len(next)%2 == 0 && len(next) > len(present)
+	return (len(next) != 2 && !isEvenGrowth || len(next) == nodeCount) && len(next) >= min(len(present), nodeCount) &&
 		2*readyCount > len(next) && readyCount >= min(countIDs(present, g.isReadyToVote), len(next))
 }
 

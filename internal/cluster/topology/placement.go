@@ -7,9 +7,14 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/placement"
 )
 
+// minIndependentSiteCount is the fewest sites with which a group can survive the loss of any one.
+const minIndependentSiteCount = 3
+
 // planPlacement applies the decisions of package placement about the present reports.
-func (p *planner) planPlacement() {
-	for _, decision := range placement.Plan(p.describeCluster(p.Groups)) {
+func (p *planner) planPlacement() { p.applyDecisions(placement.Plan(p.describeCluster(p.Groups))) }
+
+func (p *planner) applyDecisions(decisions []placement.Decision) {
+	for _, decision := range decisions {
 		switch decision.Action {
 		case placement.SetPlacement:
 			p.editGroup(decision.Group).Placement = decision.Nodes
@@ -43,7 +48,7 @@ func (p *planner) placeNewGroups() {
 			readyCount++
 		}
 	}
-	if p.isTopologyGroupComplete() && readyCount >= int(p.Settings.InitialNodeCount) {
+	if p.isTopologyGroupComplete() && readyCount >= int(p.Settings.InitialNodeCount) && !p.spreadTopologyGroup() {
 		groups = p.Shards()
 	}
 	for _, decision := range placement.PlaceNewGroups(p.describeCluster(groups)) {
@@ -58,6 +63,22 @@ func (p *planner) placeNewGroups() {
 	if len(p.Groups[0].Placement) > 0 {
 		p.logger.Info("placed the initial shards", "shard_count", len(p.Shards()), "node_count", readyCount)
 	}
+}
+
+// spreadTopologyGroup reports whether the topology group has yet to move a voter to another site. Its first voters are the first nodes
+// that joined, wherever those are.
+func (p *planner) spreadTopologyGroup() (isPending bool) {
+	if len(p.listActiveSites()) < minIndependentSiteCount {
+		return false
+	}
+	cluster := p.describeCluster(p.Groups[len(p.Groups)-1:])
+	for index := range cluster.Nodes {
+		// A node that has just joined has not settled yet.
+		cluster.Nodes[index].IsHealthy = cluster.Nodes[index].CanTakeReplicas
+	}
+	decisions := placement.SpreadOverSites(cluster)
+	p.applyDecisions(decisions)
+	return len(decisions) > 0 || !cluster.Groups[0].IsMovable || !cluster.Groups[0].IsInPlace
 }
 
 // isTopologyGroupComplete reports whether the topology group has all its voters, and so survives the loss of any rack.

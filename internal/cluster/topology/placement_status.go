@@ -43,7 +43,7 @@ func (b *statusBuilder) addSiteWarnings() {
 	for _, site := range sites {
 		var groups []string
 		for _, group := range append(slices.Clip(b.status.Shards), b.status.TopologyGroup) {
-			if b.dependsOnSite(group, site) {
+			if b.dependsOnSite(group.Id, site) {
 				groups = append(groups, describeGroup(group.Id))
 			}
 		}
@@ -53,17 +53,22 @@ func (b *statusBuilder) addSiteWarnings() {
 	}
 }
 
-// dependsOnSite reports whether the voters of group outside site are no majority.
-func (b *statusBuilder) dependsOnSite(group *meridianv1.GroupStatus, site string) bool {
-	voterCount, siteCount := 0, 0
-	for _, replica := range group.Replicas {
-		if !replica.Voter {
-			continue
+// dependsOnSite reports whether the voters outside site are no majority of one of the group's voter sets.
+func (b *statusBuilder) dependsOnSite(group uint32, site string) bool {
+	// A joint configuration has two sets: without the joining voters, and without the leaving ones.
+	for _, isExcluded := range []func(*meridianv1.MemberReport) bool{(*meridianv1.MemberReport).GetJoining, (*meridianv1.MemberReport).GetLeaving} {
+		voterCount, siteCount := 0, 0
+		for _, member := range b.leaders[group].GetMembers() {
+			if member.Learner || isExcluded(member) {
+				continue
+			}
+			if voterCount++; b.state.FindNode(getReplicaNode(member.ReplicaId)).GetLocation().GetSite() == site {
+				siteCount++
+			}
 		}
-		if voterCount++; b.state.FindNode(replica.Node).GetLocation().GetSite() == site {
-			siteCount++
+		if voterCount > 0 && 2*siteCount >= voterCount {
+			return true
 		}
 	}
-	// During a move, the voter that leaves is in another voter set than its successor.
-	return voterCount == len(group.Placement) && voterCount > 0 && 2*siteCount >= voterCount
+	return false
 }

@@ -24,6 +24,10 @@ func (o *sendObserver) checkConfigurations() {
 		if voterCount := commonCount + max(joiningCount, leavingCount); voterCount > s.replicaCount+s.growthCount && !s.observer.skipsEntries {
 			s.fail("group %d: a voter set has %d voters, expected at most %d: %+v", status.Group, voterCount, s.replicaCount+s.growthCount, status.Members)
 		}
+		// A move in a seed that may grow shows this way, and so does a growth by one voter at a time.
+		if voterCount := commonCount + joiningCount; voterCount%2 == 0 && joiningCount > leavingCount && !s.observer.skipsEntries {
+			s.fail("group %d: a voter set has grown to %d voters, expected an odd number: %+v", status.Group, voterCount, status.Members)
+		}
 		isJoint := joiningCount+leavingCount > 0
 		if o.configurations[status.Group] = (observedConfiguration{status.ConfigurationIndex, isJoint}); isJoint {
 			s.counts[fmt.Sprintf("joint configuration of %d and %d voters", commonCount+leavingCount, commonCount+joiningCount)]++

@@ -315,7 +315,8 @@ func (l *ledgerSystem) getTopology() topology.State {
 func (l *ledgerSystem) isPlacementComplete() bool {
 	leaders := l.findLeaders()
 	return !slices.ContainsFunc(l.getTopology().Groups, func(group *meridianv1.GroupRecord) bool {
-		return group.Child != nil || group.Merge != nil || len(group.Placement) == 0 || slices.ContainsFunc(group.Placement, func(id uint32) bool {
+		hasReplicaCount := len(group.Placement) == l.getTopology().GetReplicaCount() && len(leaders[replica.GroupID(group.Id)].Members) == len(group.Placement)
+		return group.Child != nil || group.Merge != nil || !hasReplicaCount || slices.ContainsFunc(group.Placement, func(id uint32) bool {
 			return !hasMemberOn(leaders[replica.GroupID(group.Id)], platform.NodeID(id))
 		})
 	})

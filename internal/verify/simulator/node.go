@@ -170,7 +170,7 @@ func (s *simulation) isHealthy() bool {
 	leaders := s.findLeaders()
 	for _, group := range s.observer.groupIDs {
 		leader, hasLeader := leaders[group]
-		if !hasLeader || leader.IsChangingMembers || len(leader.Members) != s.replicaCount && len(leader.Members) != s.replicaCount+s.growthCount {
+		if !hasLeader || leader.IsChangingMembers {
 			return false
 		}
 		for _, member := range leader.Members {

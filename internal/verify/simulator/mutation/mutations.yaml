@@ -527,13 +527,13 @@
 - name: keep-a-replica-that-is-not-current
   test: TestFewerReplicasKeepOnlyCurrentOnes
   file: internal/cluster/placement/replicas.go
-  original: "if slices.ContainsFunc(kept, func(r replica) bool { return !r.IsCurrent }) {"
+  original: "if slices.ContainsFunc(kept, func(r replica) bool { return !isUsable(r) }) {"
   mutated: "if false {"
 - name: allow-a-majority-in-one-site
   test: TestReplicasOfADeadSiteAreRebuiltAndReturnToIt
   file: internal/cluster/placement/sites.go
-  original: "maxReplicaCount: p.ReplicaCount / 2}"
-  mutated: "maxReplicaCount: p.ReplicaCount/2 + 1}"
+  original: "max(1, (len(sites)-1)/2)"
+  mutated: "max(1, (len(sites)+1)/2)"
 - name: accept-a-delayed-policy
   test: TestPausedClusterFillsANewNodeOnlyOnceResumed
   file: internal/cluster/topology/policy.go

@@ -1,0 +1,124 @@
+package topology
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+var siteSeedCount = flag.Uint64("site-seeds", 3, "the number of seeds of TestNoVoterSetDependsOnASite")
+
+// startClusterInSites forms a cluster with a node, in a rack of its own, for each letter of sites. It returns once the shards are placed.
+func startClusterInSites(t *testing.T, sites string, shardCount int) *testCluster {
+	const replicaCount = 3
+	joins := make([]*meridianv1.JoinRequest, len(sites))
+	for index := range joins {
+		joins[index] = newTestJoin(index, len(sites))
+		joins[index].Location.Site = sites[index : index+1]
+	}
+	c := newEmptyCluster(t)
+	unformed, err := NewUnformedState(newTestSettings(len(sites), shardCount, replicaCount), nil)
+	c.check(err)
+	formation := NewFormation(unformed, "formation", joins[0])
+	for _, join := range joins[1:replicaCount] {
+		_, err := formation.AddJoin(join)
+		c.check(err)
+	}
+	initial, _ := formation.BuildState()
+	for index, join := range joins[:replicaCount] {
+		c.registerNode(uint32(index+1), join.Location, initial).incarnation = join.Incarnation
+		c.startNode(uint32(index + 1))
+	}
+	for _, join := range joins[replicaCount:] {
+		c.joinNode(join.Location)
+	}
+	if !c.RunUntil(func() bool { return len(c.findAgent().State().Groups[0].Placement) > 0 }, time.Minute) {
+		t.Fatal("the shards were not placed")
+	}
+	return c
+}
+
+// checkVoterSets fails if a leader has a voter set with half of its voters in one site.
+func (c *testCluster) checkVoterSets() {
+	c.t.Helper()
+	for _, node := range c.nodes {
+		if node.agent == nil || node.agent.host == nil {
+			continue
+		}
+		for _, group := range node.agent.host.Status().Groups {
+			for _, isOutgoingSet := range []bool{false, true} {
+				var sites []string
+				for _, member := range group.Members {
+					if !member.IsLearner && (isOutgoingSet && !member.IsJoining || !isOutgoingSet && !member.IsLeaving) {
+						sites = append(sites, c.nodes[uint32(member.Replica.Node())].location.Site)
+					}
+				}
+				slices.Sort(sites)
+				half := (len(sites) + 1) / 2
+				for index := half - 1; index < len(sites) && group.State == replica.StateLeader; index++ {
+					if sites[index] == sites[index-half+1] {
+						c.t.Fatalf("at %v, group %d has a voter set in the sites %v", c.Now(), group.Group, sites)
+					}
+				}
+			}
+		}
+	}
+}
+
+// runWithSiteChecks checks the voter sets after each event.
+func (c *testCluster) runWithSiteChecks(duration time.Duration) {
+	c.t.Helper()
+	c.RunUntil(func() bool {
+		c.checkVoterSets()
+		return false
+	}, duration)
+}
+
+func TestShardsArePlacedOnlyOnceTheTopologyGroupSurvivesEachSite(t *testing.T) {
+	c := startClusterInSites(t, "xxyyzz", 2)
+	c.runWithSiteChecks(5 * time.Second)
+	c.waitUntilSettled(time.Minute)
+}
+
+// Each step is a command of an operator, during which one node may be down for less than the dead node timeout.
+func TestNoVoterSetDependsOnASite(t *testing.T) {
+	for seed := range *siteSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, c := rand.New(rand.NewPCG(seed, 0)), startClusterInSites(t, "xyzxyzx", 4)
+			c.waitUntilSettled(time.Minute)
+			replicaCount, drainedNode := uint32(3), uint32(0)
+			for range 8 {
+				stoppedNode, isStopped := 1+random.Uint32N(7), random.IntN(3) > 0
+				if isStopped {
+					c.nodes[stoppedNode].Kill()
+					c.runWithSiteChecks(3 * time.Second)
+				}
+				switch {
+				case random.IntN(2) == 0:
+					replicaCount = 8 - replicaCount
+					c.changePolicy(&meridianv1.PlacementPolicy{ReplicaCount: replicaCount})
+				case drainedNode == 0:
+					drainedNode = 1 + random.Uint32N(7)
+					if c.setNodeState(drainedNode, meridianv1.NodeState_NODE_STATE_DRAINING) != nil {
+						drainedNode = 0
+					}
+				default:
+					c.check(c.setNodeState(drainedNode, meridianv1.NodeState_NODE_STATE_ACTIVE))
+					drainedNode = 0
+				}
+				if c.runWithSiteChecks(2 * time.Second); isStopped {
+					c.startNode(stoppedNode)
+				}
+				c.runWithSiteChecks(10 * time.Second)
+				c.waitUntilSettled(time.Minute)
+			}
+		})
+	}
+}
