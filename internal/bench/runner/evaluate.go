@@ -62,6 +62,8 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 		report = r.buildReport(total, faultReports, status)
 		if report.Stages = r.stages.buildReport(r.startTime); report.Stages == nil {
 			report.StagesError = r.stages.explainMissingReport()
+		} else {
+			report.StagesError = r.stages.explainIncompleteReport()
 		}
 		if err := r.completeReport(ctx, report); err != nil {
 			return nil, err

@@ -36,8 +36,9 @@ func (r *Report) PrintCalls(output io.Writer) error {
 	fmt.Fprintln(table)
 	if r.Stages != nil {
 		r.Stages.printRows(table)
-	} else if r.StagesError != "" {
-		fmt.Fprintf(table, "No stages: %s\n", r.StagesError)
+	}
+	if r.StagesError != "" {
+		fmt.Fprintf(table, "Missing stages: %s\n", r.StagesError)
 	}
 	r.printSlowSeconds(table)
 	for _, name := range workload.SortKeys(r.ErrorCounts) {

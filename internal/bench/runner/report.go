@@ -76,7 +76,7 @@ type Report struct {
 	// NotificationReport is nil without Options.WithNotifications.
 	*NotificationReport
 
-	// Stages is nil if no sampled action was answered.
+	// Stages is nil if no sampled action was answered. StagesError says why, or which node is missing from it.
 	Stages      *StageReport `json:"stages,omitempty"`
 	StagesError string       `json:"stages_error,omitempty"`
 

@@ -246,8 +246,8 @@ func TestNotificationsAreCompleteAfterMachineLoss(t *testing.T) {
 	}
 }
 
-// runWorkers returns the report of each worker. A rate of 0 keeps that of the small workload.
-func runWorkers(t *testing.T, workerCount int, duration time.Duration, rate float64) []*Report {
+// runWorkers returns the report of each worker, which is given the first addressCount nodes. A rate of 0 keeps that of the small workload.
+func runWorkers(t *testing.T, workerCount, addressCount int, duration time.Duration, rate float64) []*Report {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	coordinatorAddress, err := localcluster.ReserveFreeAddress()
 	if err != nil {
@@ -261,7 +261,7 @@ func runWorkers(t *testing.T, workerCount int, duration time.Duration, rate floa
 			options.Workload.Rate = rate
 		}
 		options.Remote = &Remote{
-			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses(),
+			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses()[:addressCount],
 			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: coordinatorAddress,
 		}
 		running.Go(func() { reports[index], errs[index] = Run(t.Context(), options) })
@@ -275,11 +275,18 @@ func runWorkers(t *testing.T, workerCount int, duration time.Duration, rate floa
 
 // At this rate, worker 0 samples about 20 actions.
 func TestStagesAreTimedWithSeveralWorkers(t *testing.T) {
-	assertStagesTimed(t, runWorkers(t, 2, 4*time.Second, 1500)[0])
+	assertStagesTimed(t, runWorkers(t, 2, 3, 4*time.Second, 1500)[0])
+}
+
+func TestStagesAreReadFromNodesWhoseAddressIsNotGiven(t *testing.T) {
+	report := runWorkers(t, 1, 1, 4*time.Second, 1500)[0]
+	if assertStagesTimed(t, report); len(report.Stages.Nodes) < 2 {
+		t.Errorf("the stages are those of the nodes %+v, expected several", report.Stages.Nodes)
+	}
 }
 
 func TestWorkersShareOneRun(t *testing.T) {
-	for _, report := range runWorkers(t, 3, 2*time.Second, 0) {
+	for _, report := range runWorkers(t, 3, 3, 2*time.Second, 0) {
 		assertCorrect(t, report)
 		if math.Abs(report.OfferedPerSecond-240) > 12 {
 			t.Errorf("%g actions/s were offered, expected the 240 of all workers", report.OfferedPerSecond)

@@ -35,6 +35,14 @@ func (m *stageMeter) setReadError(err error) {
 	m.readError = err
 }
 
+// explainIncompleteReport returns "" if every read of a node's events has succeeded.
+func (m *stageMeter) explainIncompleteReport() string {
+	if m.readError == nil {
+		return ""
+	}
+	return "the stages of a node that was not read count toward later ones: " + m.readError.Error()
+}
+
 // explainMissingReport says why no trace is complete.
 func (m *stageMeter) explainMissingReport() string {
 	var botCount, gatewayCount int
@@ -128,10 +136,14 @@ func (r *run) startStageMeter(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	addresses, err := r.target.listNodeAddresses(ctx)
+	if err != nil {
+		return nil, err
+	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: statusTimeout}
 	pollContext, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
-	r.stages.addresses = r.target.operator.Addresses
+	r.stages.addresses = addresses
 	for index, address := range r.stages.addresses {
 		reader := &stageReader{client: httpClient, url: "https://" + address + tracing.Path, token: r.target.operator.Token, position: "0", roundTrip: math.MaxInt64}
 		readers.Go(func() {

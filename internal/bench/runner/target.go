@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -130,6 +131,20 @@ func (t *target) getStatus(ctx context.Context) (status *meridianv1.ClusterStatu
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
 	return status, nil
+}
+
+// listNodeAddresses returns the client address of every node. The credentials of a remote cluster may name only some.
+func (t *target) listNodeAddresses(ctx context.Context) (addresses []string, err error) {
+	if t.local != nil {
+		return t.operator.Addresses, nil
+	}
+	status, err := t.getStatus(ctx)
+	for _, node := range status.GetNodes() {
+		if address := node.GetLocation().GetClientAddress(); address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, err
 }
 
 // waitUntilRecovered waits until a local cluster is healthy after the faults.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -83,6 +84,13 @@ func (w *Workload) decode(content []byte) error {
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return errors.New("the file has more than one YAML document")
 	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return err
+	}
+	if err := checkNumbers(&document, reflect.TypeFor[Workload](), ""); err != nil {
+		return err
+	}
 	return w.mergeStreams(inherited, content)
 }
 
@@ -99,6 +107,8 @@ func (w *Workload) mergeStreams(inherited Streams, content []byte) error {
 	for name, node := range document.Streams {
 		own, base := w.Streams[name], inherited[name]
 		switch {
+		case own == nil && base == nil:
+			return fmt.Errorf("streams.%s is null, but removes nothing: the inherited streams are %q", name, SortKeys(inherited))
 		case own == nil:
 			delete(w.Streams, name)
 		case base != nil:

@@ -82,6 +82,16 @@ func TestErrorsNameTheCause(t *testing.T) {
 		"extends: peak\nactions: {amount: {mean: 4}}":            `line 2: unknown distribution field "mean"`,
 		"extends: peak\nactions: {amount: {min: 4, max: 3}}":     "actions.amount has min 4 and max 3",
 		"extends: peak\nfaults: [{type: kill_nodes, target: x}]": `faults[0].target is "x"`,
+		"extends: peak\nworld: {instances: 0100}":                "line 2: instances is 0100",
+		"extends: peak\nrate: 0100":                              "line 2: rate is 0100",
+		"extends: peak\nworld: {corporations: 2.500}":            "line 2: corporations is 2.500",
+		"extends: peak\nworld: {stored_items: 200.000}":          "line 2: stored_items is 200.000",
+		"extends: peak\nworld: {stored_items: 1.25e1}":           "line 2: stored_items is 1.25e1",
+		"extends: peak\nactions: {amount: 4.5}":                  "line 2: amount is 4.5",
+		"extends: peak\nactions: {amount: {min: 1, max: 010}}":   "line 2: max is 010",
+		"extends: peak\nfaults: [{instance_count: 1.5}]":         "line 2: instance_count is 1.5",
+		"extends: peak\nworld: {<<: {instances: 1.5}}":           "line 2: instances is 1.5",
+		"extends: peak\nstreams: {Peak: null}":                   "streams.Peak is null, but removes nothing",
 	} {
 		if _, err := loadText(t, text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("workload %q: error %v, expected it to contain %q", text, err, expected)
