@@ -154,7 +154,7 @@ func (e *execution) checkTransfer(asset uint32, isBound func(catalogVersion, uin
 		isEscrow := slices.ContainsFunc(c.GetEscrowAccounts(), func(accounts *meridianv1.IdRange) bool {
 			return accounts.First <= e.account.id && e.account.id <= accounts.Last
 		})
-		return isBound(c, asset) && !isEscrow && len(e.account.drawLocations) == 0 && e.step.record.GetOperator() == ""
+		return isBound(c, asset) && !isEscrow && len(e.account.drawLocations) == 0 && e.step.record.GetOperator() == "" && !e.step.isOperatorRejection
 	})
 }
 

@@ -191,7 +191,19 @@ func (p *preparer) prepareRejection(s *step) {
 	s.invokeTime = p.requests.findEarliestAction(p.requests.findFirstIndex(s.call.key)).invokeTime
 	s.action, s.isAfterUpgrade = s.request.GetAction(), p.isAfterUpgrade(s.timestamp, s.invokeTime)
 	s.attempts = p.listAttempts(s)
+	s.isOperatorRejection = s.response.GetError().GetCode() == meridianv1.Code_CODE_NOT_TRANSFERABLE && p.isSentOnlyByOperators(s.call)
 	p.routeAction(s.action)
+}
+
+// isSentOnlyByOperators reports whether every action with the request ID of rejected has the operator's role.
+func (p *preparer) isSentOnlyByOperators(rejected *call) bool {
+	for c := range p.requests.iterateChain(p.requests.findFirstIndex(rejected.key)) {
+		// classifyCall has decoded it before.
+		if event, _ := p.records.decodeEvent(c.request); c.kind == callAction && event.GetRole() != meridianv1.Role_ROLE_OPERATOR {
+			return false
+		}
+	}
+	return true
 }
 
 // listAttempts returns the requests that can have caused the response of s. A stored rejection also answers

@@ -39,6 +39,8 @@ type step struct {
 	response *meridianv1.Response
 	// attempts holds, for a rejection or a fence, the requests of which the ledger may have evaluated one.
 	attempts []*meridianv1.Action
+	// isOperatorRejection says that only operators have sent the request of a rejection with CODE_NOT_TRANSFERABLE.
+	isOperatorRejection bool
 	// A rejection is right if any of its subjects confirms it. The last subject to finish reports.
 	pendingSubjectCount atomic.Int32
 	isConfirmed         atomic.Bool

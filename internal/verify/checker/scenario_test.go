@@ -178,22 +178,31 @@ func recordScenario(t *testing.T) *scenario {
 		if time.Now().After(deadline) {
 			t.Fatal("the history has no settlement")
 		}
-		recorded.history = nil
-		requireNoError(t, run.ledger.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
-			recorded.history = append(recorded.history, batch.Records...)
-			return nil
-		}))
+		recorded.history = readHistory(t, run.ledger)
 	}
-	data, err := os.ReadFile(cluster.recordPath)
+	recorded.events = cluster.readEvents(t)
+	return recorded
+}
+
+func readHistory(t *testing.T, ledger *client.Client) (history []*meridianv1.TransactionRecord) {
+	requireNoError(t, ledger.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
+		history = append(history, batch.Records...)
+		return nil
+	}))
+	return history
+}
+
+func (c *recordedCluster) readEvents(t *testing.T) (events []*meridianv1.ClientEvent) {
+	data, err := os.ReadFile(c.recordPath)
 	requireNoError(t, err)
 	for len(data) > 0 {
 		encoded, length := protowire.ConsumeBytes(data)
 		requireNoError(t, protowire.ParseError(length))
 		event := &meridianv1.ClientEvent{}
 		requireNoError(t, event.UnmarshalVT(encoded))
-		recorded.events, data = append(recorded.events, event), data[length:]
+		events, data = append(events, event), data[length:]
 	}
-	return recorded
+	return events
 }
 
 func cloneMessages[Message proto.Message](messages []Message) (clones []Message) {
