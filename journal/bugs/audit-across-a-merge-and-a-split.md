@@ -16,3 +16,16 @@ I first suspected the rows that a new shard keeps for a second, which was wrong.
 **Cost.** One small query for each shard. The ID travels in a field that these two replies did not use, so no format changes. A leader of an earlier release sends none, and is not checked.
 
 **Test.** `TestAuditRepeatsItsCheckpointsAfterAMergeAndASplit`. The seed passes too, but the added queries change its schedule, so that shows little.
+
+## That fix was incomplete
+
+Two independent testers (models) showed the same bug on processes of 57a4dd7e, and their scripts passed with the fix above. Reading it again gave another sequence: the tallied shard splits, its upper half merges with the
+untallied neighbour, and that splits at the old boundary. The first slot's ID is unchanged, and the neighbour's counters are again in no tally. `TestAuditCountsEachShardsSupplyOnce` failed on it.
+
+| Option | Verdict |
+|---|---|
+| Repeat after any split too | Not built. An audit of minutes would fail while a cluster grows, although a split alone is harmless |
+| List the shards first, and require each in the tallies | Not built. Two children of later splits can still merge unseen |
+| **Also ask the shards that were split off, and repeat if their slot map has a merge that the tallied shard's lacked** | Chosen. A map's version minus its number of ranges rises with each merge, and with no split |
+
+That relies on one version for each split. If several splits ever share a version, this needs a counter of merges instead. `TestAuditIsNotRepeatedAfterASplit` shows that a split still costs no repeat.

@@ -1,0 +1,25 @@
+# A change of the replicas made a shard depend on one site
+
+**Found by** an independent tester (a model), at 57a4dd7e: the first two rows, and the fifth as a lead. The others came from the test below, or from reading.
+
+**Symptom.** In three sites, the loss of one during `placement replicas 5`, or after `placement replicas 3`, took a shard's majority.
+
+| Step | Cause | Fix |
+|---|---|---|
+| Growth | The first learner that was ready became a fourth voter, and one site had two of four | A voter set grows only to an odd size. An even one tolerates no more failures anyway, so the replica layer still knows no sites |
+| Reduction | It ranked `IsCurrent` first. That is one sample, and often false for a healthy follower under load | The sites rank first, and the reduction waits for those replicas. Only if no choice survives each site, as when one is dead, does it take the current ones at once |
+| A move while a new count waits | The limit for a site came from the policy's count. A group that still had five replicas was judged as three, and moved to x, x, x, y, z | The limit comes from the placement's own size |
+| A drain or a growth while the right site's other node restarts | The planner took the best node that was up | It waits until that node is back or dead. The replacement of a lost voter does not wait |
+| Formation | The topology group's voters are the first nodes that joined | With three sites, the shards are placed only after that group has moved |
+| The warning | It skipped a group whose voters were not its placement | It judges both voter sets of a joint configuration |
+
+**A regression that was avoided.** Without a fourth voter, a growth in which one voter and one learner die leaves two live voters and a learner. A reduction would have waited for three current voters for ever.
+It now keeps that learner, as a move does. A reduction also no longer waits for a move whose target is dead, which was a hang of its own (found by the same tester).
+
+**Wrong guess.** I took the first two rows and the fourth for all of it. The new test then failed 15 of 30 seeds on the third, which the waiting reduction had made more frequent.
+
+**Cost.** A growth gains its voters when the slower of two copies ends. With sites, a reduction or a drain can wait for up to `--dead-node-timeout` for a node that is down. A formation takes one move longer if its first three nodes share a site.
+
+**Tests.** `TestNoVoterSetDependsOnASite` runs real agents and replicas in simulated time through changes of the count, drains and restarts, and checks each leader's voter sets after every event. The old code failed 12 of 12 seeds, and the new one passes 80.
+`TestShardsArePlacedOnlyOnceTheTopologyGroupSurvivesEachSite` and `TestReductionChoosesItsReplicas` have the single cases. The simulator now fails any growth to an even voter set, and counts a cluster as healthy only with the present policy's count.
+It does not check the sites, since its faults kill nodes for good, after which two replicas may rightly share one.
