@@ -17,7 +17,7 @@ var requiredCounts = map[Target][]string{
 		"trigger vote request", "trigger election", "trigger probe reply", "trigger checkpoint", "old disk after a change",
 		"joint configuration of 2 and 3 voters", "joint configuration of 3 and 2 voters", "joint configuration of 3 and 3 voters",
 		"joint configuration of 4 and 5 voters", "joint configuration of 5 and 4 voters", "joint configuration of 5 and 5 voters",
-		"joint configuration of 3 and 4 voters", "joint configuration of 5 and 3 voters",
+		"joint configuration of 3 and 5 voters", "joint configuration of 5 and 3 voters",
 	},
 	TargetFork: {
 		"write of an obsolete history", "former voters that know the present ones", "images after a power loss", "present voters cut off",
