@@ -10,7 +10,7 @@ import (
 )
 
 // VerifyReplicas calls done, on the Agent's queue, with nil if another node may stop without taking a majority from a group that
-// needs this one: each replica that the node should have votes and has caught up. Otherwise the error says what is missing.
+// needs this one: each replica that the node has or should have votes and has caught up. Otherwise the error says what is missing.
 //
 // It asks the leaders, because a follower does not know how far behind it is. isNew says that the node joined with an empty
 // disk and has never been ready. It may then replace a node of its rack that is down, and waits until the replicas of each such node are rebuilt.
@@ -96,7 +96,7 @@ func (a *Agent) listSilentNodes() (nodes []uint32) {
 
 type groupLeader struct{ group, node uint32 }
 
-// findOwnLeaders returns the leader of each group that is placed on this node, or else what the node itself knows to be missing.
+// findOwnLeaders returns the leader of each group that has or should have a replica on this node, or else what the node itself knows to be missing.
 func (a *Agent) findOwnLeaders(state State) (leaders []groupLeader, _ error) {
 	self := uint32(a.options.NodeID)
 	if a.host == nil || a.GetFreshness() != FreshnessCurrent {
@@ -113,7 +113,8 @@ func (a *Agent) findOwnLeaders(state State) (leaders []groupLeader, _ error) {
 		if len(record.Placement) == 0 {
 			return nil, fmt.Errorf("%s has not been placed", describeGroup(record.Id))
 		}
-		if !slices.Contains(record.Placement, self) {
+		// A replica that is being moved away votes until the move ends.
+		if !isHost(record, self) {
 			continue
 		}
 		index := slices.IndexFunc(groups, func(group replica.GroupStatus) bool { return uint32(group.Group) == record.Id })

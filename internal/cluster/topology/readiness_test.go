@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,28 @@ func TestRestartedNodeIsNotReadyWithoutLeaders(t *testing.T) {
 	c.startNode(2)
 	c.RunFor(10 * time.Second)
 	c.requireMajorityOnceReady(3)
+}
+
+func TestRestartedNodeIsNotReadyBeforeItsOutgoingVoterHasCaughtUp(t *testing.T) {
+	const restarted = 1
+	c := startTestCluster(t, 3, 1, 3)
+	// The move to this node cannot end, because it never opens its replica.
+	target := c.joinNode(newLocation(3, 3))
+	c.nodes[target].StallQueues("apply-1", time.Hour)
+	c.check(c.setNodeState(restarted, meridianv1.NodeState_NODE_STATE_DRAINING))
+	c.waitUntil(time.Minute, func(status *meridianv1.ClusterStatus) bool {
+		return !slices.Contains(status.Shards[0].Placement, restarted)
+	})
+	c.nodes[restarted].Kill()
+	c.startNode(restarted)
+	c.nodes[restarted].StallQueues("apply-1", 5*time.Second)
+	for deadline := c.Now() + 4*time.Second; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
+		if c.verifyReplicas(restarted) == nil {
+			t.Fatalf("node %d is ready before it has opened its replica of shard %v", restarted, c.getStatus().Shards[0])
+		}
+	}
+	c.RunFor(5 * time.Second)
+	if err := c.verifyReplicas(restarted); err != nil {
+		t.Fatalf("node %d is not ready after it has caught up: %v", restarted, err)
+	}
 }

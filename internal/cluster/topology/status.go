@@ -149,9 +149,14 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 	return status
 }
 
-// isReplicaSettled reports whether replica is healthy by its own node's report, and is not about to be moved or rebuilt.
+// isReplicaReliable reports whether replica is healthy by its own node's report, and that node is not about to exit.
+func (b *statusBuilder) isReplicaReliable(replica *meridianv1.ReplicaStatus) bool {
+	return replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK && !b.reports[replica.Node].GetStopping()
+}
+
+// isReplicaSettled reports whether replica is reliable, and is not about to be moved or rebuilt.
 func (b *statusBuilder) isReplicaSettled(group uint32, replica *meridianv1.ReplicaStatus) bool {
-	return replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK && !findReplicaReport(b.reports[replica.Node], group).GetDamaged() &&
+	return b.isReplicaReliable(replica) && !findReplicaReport(b.reports[replica.Node], group).GetDamaged() &&
 		b.state.FindNode(replica.Node).GetState() == meridianv1.NodeState_NODE_STATE_ACTIVE
 }
 
@@ -164,7 +169,7 @@ func (b *statusBuilder) countToleratedFailures(replicas []*meridianv1.ReplicaSta
 		if !replica.Voter || view != nil && isExcluded(view.Members[index]) {
 			continue
 		}
-		if voterCount++; replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
+		if voterCount++; b.isReplicaReliable(replica) {
 			healthyVoters = append(healthyVoters, replica.Node)
 		}
 	}
@@ -279,6 +284,9 @@ func (b *statusBuilder) addWarnings() {
 }
 
 func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
+	if b.reports[node.Id].Stopping {
+		b.addWarning("node %d is stopping, so its replicas do not count toward the tolerated failures", node.Id)
+	}
 	if node.Usage.GetDiskFull() {
 		b.addWarning("the disk of node %d is full: free some space, or drain the node", node.Id)
 	}

@@ -85,3 +85,15 @@ func TestStatusListsTheChildOfAnUnrecordedSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppingNodeIsNeitherSettledNorTolerated(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	follower := c.getStatus().Shards[0].Leader%3 + 1
+	c.nodes[follower].agent.HandOverLeaderships(func() {})
+	for deadline := c.Now() + 2*time.Second; c.Now() < deadline; c.RunFor(20 * time.Millisecond) {
+		status := c.getStatus()
+		if status.Settled || status.FailuresTolerated != 0 || !strings.Contains(strings.Join(status.Warnings, "\n"), "is stopping") {
+			t.Fatalf("while node %d stops, the status is %v, expected it unsettled, with no tolerated failure and a warning", follower, status)
+		}
+	}
+}

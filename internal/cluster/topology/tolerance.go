@@ -55,7 +55,7 @@ func newFailureModel(state State, reports map[uint32]*meridianv1.NodeReport) fai
 	}
 	for pair, racks := range m.relayRacks {
 		for _, relay := range state.Nodes {
-			isLinked := reports[relay.Id] != nil && !slices.Contains(pair[:], relay.Id) && !m.isCut(relay.Id, pair[0]) && !m.isCut(relay.Id, pair[1])
+			isLinked := reports[relay.Id] != nil && !reports[relay.Id].Stopping && !slices.Contains(pair[:], relay.Id) && !m.isCut(relay.Id, pair[0]) && !m.isCut(relay.Id, pair[1])
 			if rack := relay.Location.GetRack(); isLinked && !slices.Contains(racks, rack) && len(racks) < state.GetReplicaCount() {
 				racks = append(racks, rack)
 			}

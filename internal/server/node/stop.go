@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 	"time"
 )
 
@@ -17,12 +16,11 @@ func (p *process) handOver() {
 	p.logger.Info("node is stopping; it first hands over its leaders and clients")
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
-	var steps sync.WaitGroup
-	steps.Go(func() { p.gateway.SendClientsAway(ctx) })
-	steps.Go(func() {
-		_, _ = awaitResult(ctx, func(done func(struct{}, error)) { p.core.Agent().HandOverLeaderships(func() { done(struct{}{}, nil) }) })
+	_, _ = awaitResult(ctx, func(done func(struct{}, error)) {
+		// In this order, every status that follows a failed health check has the node as stopping.
+		p.core.Agent().HandOverLeaderships(func() { done(struct{}{}, nil) })
+		p.gateway.SendClientsAway(ctx)
 	})
-	steps.Wait()
 	p.gateway.FinishCalls()
 	p.logger.Info("handover finished", "duration", time.Since(startTime))
 	p.saveStopCheckpoints(startTime.Add(handoverTimeout))
