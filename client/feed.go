@@ -212,7 +212,9 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 		if batch.Position != nil {
 			r.request.After = batch.Position.CloneVT()
 		}
-		r.consumeError = r.consume(batch)
+		if r.consumeError = checkCredentialFilter(r.request.CredentialId, batch.Records); r.consumeError == nil {
+			r.consumeError = r.consume(batch)
+		}
 		err = r.consumeError
 		watchdog.Reset(timeout)
 	}

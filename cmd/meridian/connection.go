@@ -54,6 +54,9 @@ func getDefaultClusterDirectory() string {
 
 // loadCredentials returns the credentials, with the addresses to use.
 func (f *connectionFlags) loadCredentials() (*client.Credentials, error) {
+	if f.connectedCredentials != nil {
+		return new(*f.connectedCredentials), nil
+	}
 	path := cmp.Or(f.credentialsPath, os.Getenv("MERIDIAN_CREDENTIALS"), clusterdir.GetCredentialPath(f.clusterDirectory, "operator"))
 	credentials, err := client.LoadCredentials(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -80,12 +83,10 @@ func (f *connectionFlags) dialLedger(ctx context.Context) (*client.Client, error
 }
 
 // dialGRPC returns a connection, which the caller closes, to the node that findLiveAddress chooses.
-func (f *connectionFlags) dialGRPC(ctx context.Context) (_ *grpc.ClientConn, err error) {
-	credentials := f.connectedCredentials
-	if credentials == nil {
-		if credentials, err = f.loadCredentials(); err != nil {
-			return nil, err
-		}
+func (f *connectionFlags) dialGRPC(ctx context.Context) (*grpc.ClientConn, error) {
+	credentials, err := f.loadCredentials()
+	if err != nil {
+		return nil, err
 	}
 	address, err := findLiveAddress(ctx, credentials)
 	if err != nil {

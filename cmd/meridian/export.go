@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/export"
 	"github.com/dovetailforge/meridian/internal/admin/tables"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
 )
 
 func newExportCommand() *cobra.Command {
@@ -54,6 +55,11 @@ func newExportCommand() *cobra.Command {
 		}
 		if request.EndTimestamp != 0 && request.EndTimestamp <= request.StartTimestamp {
 			return fmt.Errorf("--until is %v, expected a time after --since %v", timeFlag{&request.EndTimestamp}, timeFlag{&request.StartTimestamp})
+		}
+		if request.CredentialId != 0 {
+			if err := requireVersion6(command, connection, gateway.CredentialFilterField); err != nil {
+				return err
+			}
 		}
 		credentials, err := connection.loadCredentials()
 		if err != nil {

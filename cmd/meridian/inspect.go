@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
 )
 
 // requestCommand is a subcommand that sends one request and prints its response.
@@ -40,6 +41,12 @@ func (r requestCommand) buildWithLimit(call callFunction, limit *uint32) *cobra.
 		request := r.newRequest(parser)
 		if parser.err != nil {
 			return parser.err
+		}
+		// Every node refuses an action with a field that it does not know.
+		if request.GetAction() == nil {
+			if err := requireVersion6(command, connection, gateway.NameVersion6Fields(request)); err != nil {
+				return err
+			}
 		}
 		ledger, err := connection.dialLedger(command.Context())
 		if err != nil {

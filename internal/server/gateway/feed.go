@@ -23,6 +23,11 @@ type feedSender = func(batch *meridianv1.FeedBatch, reportProgress func()) error
 // serveFeed returns once the feed has ended, even if its caller has stopped reading. interruptSend must make a blocked
 // send fail. If it is nil, the return of the caller of serveFeed must do that.
 func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest, send feedSender, interruptSend func()) *meridianv1.Error {
+	if request.GetCredentialId() != 0 {
+		if failure := g.requireVersion6(CredentialFilterField); failure != nil {
+			return failure
+		}
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	evict := func() { cancel(errFeedReplaced) }
