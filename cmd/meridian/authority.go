@@ -28,6 +28,9 @@ func newAuthorityCommand() *cobra.Command {
 				response, err := meridianv1.NewAdminClient(connection).RotateAuthority(command.Context(), request)
 				switch {
 				case err != nil:
+				case response.AlreadyFinished:
+					fmt.Fprintf(command.OutOrStdout(), "No rotation is in progress, so this command has replaced no key. The one to generation %d has finished on every node.\n"+
+						"Every token that was accepted before this command still is. To replace the keys, run `meridian authority rotate`.\n", response.Generation)
 				case request.Finish:
 					fmt.Fprintf(command.OutOrStdout(), "Only the keys of generation %d are trusted. Earlier tokens and join tokens are refused.\n", response.Generation)
 				default:

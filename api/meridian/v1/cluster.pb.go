@@ -1799,9 +1799,11 @@ func (x *RotateAuthorityRequest) GetForce() bool {
 type RotateAuthorityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation that signs new tokens.
-	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set if finish found no rotation in progress. The call has then only confirmed the end of the previous one.
+	AlreadyFinished bool `protobuf:"varint,2,opt,name=already_finished,json=alreadyFinished,proto3" json:"already_finished,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RotateAuthorityResponse) Reset() {
@@ -1839,6 +1841,13 @@ func (x *RotateAuthorityResponse) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RotateAuthorityResponse) GetAlreadyFinished() bool {
+	if x != nil {
+		return x.AlreadyFinished
+	}
+	return false
 }
 
 var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
@@ -1963,11 +1972,12 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"lagEntries\"F\n" +
 	"\x16RotateAuthorityRequest\x12\x16\n" +
 	"\x06finish\x18\x01 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"9\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"d\n" +
 	"\x17RotateAuthorityResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
-	"generation*\xbb\x01\n" +
+	"generation\x12)\n" +
+	"\x10already_finished\x18\x02 \x01(\bR\x0falreadyFinished*\xbb\x01\n" +
 	"\rReplicaHealth\x12\x1e\n" +
 	"\x1aREPLICA_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REPLICA_HEALTH_OK\x10\x01\x12\x1e\n" +

@@ -170,7 +170,8 @@ type AdminClient interface {
 	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
 	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
-	// RotateAuthority adds a generation of keys, or removes the earlier one. It needs all nodes, and can be repeated.
+	// RotateAuthority adds a generation of keys, or removes the earlier one. It succeeds only once every node has stored
+	// that, and can be repeated.
 	RotateAuthority(ctx context.Context, in *RotateAuthorityRequest, opts ...grpc.CallOption) (*RotateAuthorityResponse, error)
 }
 
@@ -313,7 +314,8 @@ type AdminServer interface {
 	// FinalizeUpgrade switches the cluster to a cluster version, for good, and returns when that is active. It is refused
 	// unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
-	// RotateAuthority adds a generation of keys, or removes the earlier one. It needs all nodes, and can be repeated.
+	// RotateAuthority adds a generation of keys, or removes the earlier one. It succeeds only once every node has stored
+	// that, and can be repeated.
 	RotateAuthority(context.Context, *RotateAuthorityRequest) (*RotateAuthorityResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
@@ -624,7 +626,8 @@ type MembershipClient interface {
 	VerifyBinary(ctx context.Context, in *NodeBinary, opts ...grpc.CallOption) (*VerifyBinaryResponse, error)
 	// Join fails with ABORTED while a new cluster waits for further nodes. The caller repeats it at once, at the same node.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*NodeIdentity, error)
-	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
+	// Lets nodes that have restarted at new addresses find each other. For them it needs no majority. Any other caller needs
+	// the topology group's leader, and gets only the addresses.
 	ExchangePeerAddresses(ctx context.Context, in *PeerAddresses, opts ...grpc.CallOption) (*PeerAddresses, error)
 }
 
@@ -676,7 +679,8 @@ type MembershipServer interface {
 	VerifyBinary(context.Context, *NodeBinary) (*VerifyBinaryResponse, error)
 	// Join fails with ABORTED while a new cluster waits for further nodes. The caller repeats it at once, at the same node.
 	Join(context.Context, *JoinRequest) (*NodeIdentity, error)
-	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
+	// Lets nodes that have restarted at new addresses find each other. For them it needs no majority. Any other caller needs
+	// the topology group's leader, and gets only the addresses.
 	ExchangePeerAddresses(context.Context, *PeerAddresses) (*PeerAddresses, error)
 	mustEmbedUnimplementedMembershipServer()
 }

@@ -626,6 +626,7 @@ func (m *RotateAuthorityResponse) CloneVT() *RotateAuthorityResponse {
 	}
 	r := new(RotateAuthorityResponse)
 	r.Generation = m.Generation
+	r.AlreadyFinished = m.AlreadyFinished
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1448,6 +1449,9 @@ func (this *RotateAuthorityResponse) EqualVT(that *RotateAuthorityResponse) bool
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.AlreadyFinished != that.AlreadyFinished {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3055,6 +3059,16 @@ func (m *RotateAuthorityResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AlreadyFinished {
+		i--
+		if m.AlreadyFinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -3647,6 +3661,9 @@ func (m *RotateAuthorityResponse) SizeVT() (n int) {
 	_ = l
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.AlreadyFinished {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7164,6 +7181,26 @@ func (m *RotateAuthorityResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlreadyFinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AlreadyFinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

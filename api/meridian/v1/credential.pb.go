@@ -102,7 +102,8 @@ type Credential struct {
 	// nodes together. 0 means no limit.
 	MoneyQuota int64 `protobuf:"varint,7,opt,name=money_quota,json=moneyQuota,proto3" json:"money_quota,omitempty"`
 	ItemQuota  int64 `protobuf:"varint,8,opt,name=item_quota,json=itemQuota,proto3" json:"item_quota,omitempty"`
-	Revoked    bool  `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// A list also has this for a credential that a rotation has locked out.
+	Revoked bool `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The credential may mint no money, or no items. The matching quota must be 0.
 	ForbidMoneyMints bool `protobuf:"varint,10,opt,name=forbid_money_mints,json=forbidMoneyMints,proto3" json:"forbid_money_mints,omitempty"`
 	ForbidItemMints  bool `protobuf:"varint,11,opt,name=forbid_item_mints,json=forbidItemMints,proto3" json:"forbid_item_mints,omitempty"`

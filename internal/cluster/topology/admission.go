@@ -47,6 +47,9 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 	case *meridianv1.TopologyRequest_Barrier:
 		return 0, nil
 	case *meridianv1.TopologyRequest_Join:
+		if err := p.CheckJoinCredential(request.Caller); err != nil && request.Caller != 0 {
+			return 0, err
+		}
 		return p.addNode(body.Join, request.BaseVersion)
 	case *meridianv1.TopologyRequest_SetNodeState:
 		return 0, p.setNodeState(body.SetNodeState.GetId(), body.SetNodeState.GetState(), request.BaseVersion)

@@ -1,11 +1,20 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
+
+// rotationStepCount is the number of steps of one rotation. The last removes the earlier generation of keys.
+const rotationStepCount = 3
+
+// getTrustedGeneration returns the earliest generation of keys that authority, which may be nil, has.
+func getTrustedGeneration(authority *meridianv1.AuthorityState) uint32 {
+	return authority.GetStep() / rotationStepCount
+}
 
 // setAuthority takes the next step of a rotation, once every node has stored the present one. It ignores a step that has been taken.
 func (p *planner) setAuthority(next *meridianv1.AuthorityState) error {
@@ -15,6 +24,9 @@ func (p *planner) setAuthority(next *meridianv1.AuthorityState) error {
 	}
 	if next.GetStep() != step+1 {
 		return nil
+	}
+	if p.countPermanentOperators(next) == 0 && p.countPermanentOperators(p.Authority) > 0 {
+		return errors.New("every operator credential that never expires would be locked out: reissue or create one first")
 	}
 	var awaited []uint32
 	for _, node := range p.Nodes {

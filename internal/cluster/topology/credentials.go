@@ -16,6 +16,26 @@ func (s State) FindCredential(id uint64) *meridianv1.Credential {
 	return findRecord(s.Credentials, getCredentialKey, id).GetCredential()
 }
 
+// IsRefused reports whether credential is revoked, or has been locked out by a rotation for which it was not reissued.
+func (s State) IsRefused(credential *meridianv1.Credential) bool {
+	return isRefused(credential, s.Authority)
+}
+
+func isRefused(credential *meridianv1.Credential, authority *meridianv1.AuthorityState) bool {
+	return credential.Revoked || credential.KeyGeneration < getTrustedGeneration(authority)
+}
+
+// CheckJoinCredential returns an error unless the credential with id may receive the authority. Only a stored one can be revoked.
+func (s State) CheckJoinCredential(id uint64) error {
+	switch credential := s.FindCredential(id); {
+	case credential == nil:
+		return fmt.Errorf("the cluster has no record of the join token (ID %d): print a new one with `meridian node join-token`", id)
+	case s.IsRefused(credential):
+		return fmt.Errorf("the caller's credential %q (ID %d) is revoked", credential.Name, id)
+	}
+	return nil
+}
+
 func hasExpired(credential *meridianv1.Credential, time int64) bool {
 	return credential.GetExpireTime() != 0 && credential.GetExpireTime() <= time
 }
@@ -33,7 +53,10 @@ func (p *planner) storeCredential(credential *meridianv1.Credential) error {
 	switch {
 	case stored.GetRevoked() || stored.EqualVT(credential) || hasExpired(credential, p.DeletedExpireTime):
 		return nil
-	case credential.GetRevoked() && isPermanentOperator(stored) && p.countCredentials(isPermanentOperator) == 1:
+	case !credential.GetRevoked() && credential.GetKeyGeneration() < stored.GetKeyGeneration():
+		// A delayed request must not undo a reissue.
+		return nil
+	case credential.GetRevoked() && isPermanentOperator(stored, p.Authority) && p.countPermanentOperators(p.Authority) == 1:
 		return fmt.Errorf("credential %d is the last operator credential that never expires: create another one first", credential.Id)
 	case stored == nil && !credential.GetRevoked() && len(p.Credentials) >= maxCredentialCount:
 		if err := p.makeRoomForCredential(credential.CreateTime); err != nil {
@@ -48,7 +71,7 @@ func (p *planner) storeCredential(credential *meridianv1.Credential) error {
 // makeRoomForCredential marks the credentials that have expired at now for deletion, unless too many are valid.
 func (p *planner) makeRoomForCredential(now int64) error {
 	validCount := p.countCredentials(func(credential *meridianv1.Credential) bool {
-		return !credential.Revoked && !hasExpired(credential, now)
+		return !p.IsRefused(credential) && !hasExpired(credential, now)
 	})
 	if validCount >= maxCredentialCount {
 		return fmt.Errorf("the cluster has %d credentials that are neither revoked nor expired, which is the limit", validCount)
@@ -61,8 +84,13 @@ func (p *planner) makeRoomForCredential(now int64) error {
 	return nil
 }
 
-func isPermanentOperator(credential *meridianv1.Credential) bool {
-	return credential.GetRole() == meridianv1.Role_ROLE_OPERATOR && !credential.Revoked && credential.ExpireTime == 0
+// isPermanentOperator reports whether credential, which may be nil, is an operator's that never expires and that authority accepts.
+func isPermanentOperator(credential *meridianv1.Credential, authority *meridianv1.AuthorityState) bool {
+	return credential.GetRole() == meridianv1.Role_ROLE_OPERATOR && !isRefused(credential, authority) && credential.ExpireTime == 0
+}
+
+func (s State) countPermanentOperators(authority *meridianv1.AuthorityState) int {
+	return s.countCredentials(func(credential *meridianv1.Credential) bool { return isPermanentOperator(credential, authority) })
 }
 
 func (s State) countCredentials(matches func(*meridianv1.Credential) bool) (count int) {

@@ -98,20 +98,32 @@ func (a *Authority) IssueToken(credential *meridianv1.Credential) (string, error
 	if err := validateCredential(credential); err != nil {
 		return "", err
 	}
-	credential.Id = max(1, binary.LittleEndian.Uint64(generateRandomBytes(8))>>(64-credentialIDBits))
+	credential.Id = generateCredentialID()
 	credential.CreateTime, credential.Revoked = a.GetTime().UnixNano(), false
 	return a.signCredential(credential)
 }
 
-// signCredential returns a token of the signing keys, and sets the KeyGeneration of credential.
+func generateCredentialID() uint64 {
+	return max(1, binary.LittleEndian.Uint64(generateRandomBytes(8))>>(64-credentialIDBits))
+}
+
+// signCredential returns a token of the signing keys. A join token instead gets the keys whose fingerprint it has, and so ends with them.
 func (a *Authority) signCredential(credential *meridianv1.Credential) (string, error) {
-	signing := a.ring.Load().getSigningKeys()
-	credential.KeyGeneration = signing.generation
+	ring := a.ring.Load()
+	if credential.Role == meridianv1.Role_ROLE_JOIN {
+		return ring.trusted[0].signCredential(credential)
+	}
+	return ring.getSigningKeys().signCredential(credential)
+}
+
+// signCredential returns the token of credential, and sets its KeyGeneration.
+func (k *keys) signCredential(credential *meridianv1.Credential) (string, error) {
+	credential.KeyGeneration = k.generation
 	claims, err := credential.MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	return wire.EncodeToken(claims, signing.signClaims(claims)), nil
+	return wire.EncodeToken(claims, k.signClaims(claims)), nil
 }
 
 // IssueCredentials is IssueToken, with the result as a credentials file for the nodes at addresses.

@@ -50,25 +50,44 @@ func computeFingerprint(certificate []byte) string {
 	return tokenEncoding.EncodeToString(digest[:])
 }
 
+// HasMemberForm reports whether credential has the form of the tokens that DialMember signs, in every release. No request creates such a one.
+func HasMemberForm(credential *meridianv1.Credential) bool {
+	return credential.GetRole() == meridianv1.Role_ROLE_JOIN && credential.ExpireTime == 0
+}
+
+// DialMember returns a gRPC connection to the client port of another node, with a token that this one signs for itself. That node
+// may be a step of a rotation ahead, so any trusted root may have signed its certificate.
+func (a *Authority) DialMember(address string) (*grpc.ClientConn, error) {
+	ring := a.ring.Load()
+	token, err := ring.getSigningKeys().signCredential(&meridianv1.Credential{Id: generateCredentialID(), Name: "join", Role: meridianv1.Role_ROLE_JOIN})
+	if err != nil {
+		return nil, err
+	}
+	return dialPinnedRoot(address, token, a.FormationID, func(root *x509.Certificate) bool {
+		isTrusted, _ := a.CheckRoot(root)
+		return isTrusted
+	})
+}
+
 // DialSeed returns a gRPC connection to the client port of the node at address. It sends the token
 // only to a node of the cluster that issued joinToken.
 func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
-	return DialFormation(address, joinToken, "")
-}
-
-// DialFormation is DialSeed for a node of the formation formationID. With "" it accepts any.
-func DialFormation(address, joinToken, formationID string) (*grpc.ClientConn, error) {
 	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(joinToken), JoinTokenPrefix)
 	fingerprint, token, hasToken := strings.Cut(body, ".")
 	if !hasPrefix || !hasToken {
 		return nil, errors.New("malformed join token: expected " + JoinTokenPrefix + "FINGERPRINT.TOKEN")
 	}
+	return dialPinnedRoot(address, token, "", func(root *x509.Certificate) bool { return computeFingerprint(root.Raw) == fingerprint })
+}
+
+// dialPinnedRoot sends token only to a node whose root isPinned accepts and, unless formationID is "", which is of that formation.
+func dialPinnedRoot(address, token, formationID string, isPinned func(*x509.Certificate) bool) (*grpc.ClientConn, error) {
 	return access.DialGRPC(address, &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		// The root is known only by its fingerprint, so VerifyConnection replaces the default verification.
+		// The root may be known only by its fingerprint, so VerifyConnection replaces the default verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := verifyPinnedChain(state.PeerCertificates, fingerprint); err != nil || formationID == "" {
+			if err := verifyPinnedChain(state.PeerCertificates, isPinned); err != nil || formationID == "" {
 				return err
 			}
 			return wire.VerifyFormation(state, formationID)
@@ -76,8 +95,8 @@ func DialFormation(address, joinToken, formationID string) (*grpc.ClientConn, er
 	}, token)
 }
 
-func verifyPinnedChain(chain []*x509.Certificate, fingerprint string) error {
-	if len(chain) != 2 || computeFingerprint(chain[1].Raw) != fingerprint {
+func verifyPinnedChain(chain []*x509.Certificate, isPinned func(*x509.Certificate) bool) error {
+	if len(chain) != 2 || !isPinned(chain[1]) {
 		return ErrOtherCluster
 	}
 	roots := x509.NewCertPool()

@@ -4,8 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -80,5 +86,27 @@ func TestNodeFromBeforeARotationDoesNotRefuseANewTokenForGood(t *testing.T) {
 	token := mustSucceed(authorities[3].IssueToken(&meridianv1.Credential{Name: "a", Role: meridianv1.Role_ROLE_READER}))
 	if _, _, err := NewVerifier(authorities[0]).Authenticate(t.Context(), token); err == nil || errors.Is(err, ErrUnauthenticated) {
 		t.Errorf("error %v, expected one that the caller may retry", err)
+	}
+}
+
+func TestMemberReachesANodeThatIsOneStepAhead(t *testing.T) {
+	authorities := newAuthorities(7)
+	for step, behind := range authorities[:len(authorities)-1] {
+		ahead, listener := authorities[step+1], mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(mustSucceed(ahead.IssueNodeIdentity(1)).NewGatewayConfig())),
+			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+				token := strings.TrimPrefix(metadata.ValueFromIncomingContext(stream.Context(), "authorization")[0], "Bearer ")
+				if credential, err := ahead.parseToken(token); err != nil || !HasMemberForm(credential) {
+					return fmt.Errorf("credential %v, error %w", credential, err)
+				}
+				return stream.SendMsg(&meridianv1.PeerAddresses{})
+			}))
+		go func() { _ = server.Serve(listener) }()
+		connection := mustSucceed(behind.DialMember(listener.Addr().String()))
+		if _, err := meridianv1.NewMembershipClient(connection).ExchangePeerAddresses(t.Context(), &meridianv1.PeerAddresses{}); err != nil {
+			t.Errorf("from step %d to step %d: %v", step, step+1, err)
+		}
+		connection.Close()
+		server.Stop()
 	}
 }

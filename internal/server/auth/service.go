@@ -39,6 +39,9 @@ func NewService(verifier *Verifier, registry Registry) *Service {
 
 // CreateCredential returns a token only after the registry has stored its credential.
 func (s *Service) CreateCredential(ctx context.Context, credential *meridianv1.Credential) (*meridianv1.CreatedCredential, error) {
+	if HasMemberForm(credential) {
+		return nil, status.Error(codes.InvalidArgument, "expire_time is 0, expected a time for the join role")
+	}
 	// The registry deletes the credentials that have expired at the CreateTime of a new one.
 	if err := s.verifier.AwaitTime(ctx); err != nil {
 		return nil, err

@@ -159,11 +159,12 @@ func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest
 	if _, err := s.VerifyBinary(ctx, request.Binary); err != nil {
 		return nil, err
 	}
-	if s.agent.State().Settings.Sandbox {
+	state := s.agent.State()
+	if state.Settings.Sandbox {
 		return nil, errSandboxJoin
 	}
-	node := s.agent.State().FindInitialVoter(request.JoinKey)
-	if node == 0 {
+	node := state.FindInitialVoter(request.JoinKey)
+	if node == 0 || state.CheckJoinCredential(auth.GetCredential(ctx).GetId()) != nil {
 		response, err := s.sendRequest(ctx, 0, topology.NewJoinRequest(request))
 		if err != nil {
 			return nil, err

@@ -76,8 +76,16 @@ func (b *addressBook) list() *meridianv1.PeerAddresses {
 	return &meridianv1.PeerAddresses{Addresses: listed}
 }
 
-// ExchangePeerAddresses implements the Membership service.
-func (s *adminService) ExchangePeerAddresses(_ context.Context, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
+// ExchangePeerAddresses implements the Membership service. The topology has the authority's keys, and this node may lack a
+// revocation. So only a member, which has those keys already, gets the topology or may state an address.
+func (s *adminService) ExchangePeerAddresses(ctx context.Context, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
+	// The join token of `meridian init` may have a member's form, but every State has it.
+	if caller := auth.GetCredential(ctx); !auth.HasMemberForm(caller) || s.agent.State().FindCredential(caller.Id) != nil {
+		if err := s.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+		return s.addresses.list(), nil
+	}
 	s.addresses.merge(request)
 	response := s.addresses.list()
 	if state := s.agent.State(); state.Version > request.TopologyVersion {
@@ -139,12 +147,7 @@ func (p *process) askSeeds(ctx context.Context, seeds []string, request *meridia
 }
 
 func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
-	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
-	token, _, err := issueJoinToken(p.authority, 0)
-	if err != nil {
-		return nil, err
-	}
-	connection, err := auth.DialFormation(seed, token, p.authority.FormationID)
+	connection, err := p.authority.DialMember(seed)
 	if err != nil {
 		return nil, err
 	}

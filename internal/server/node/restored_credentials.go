@@ -36,6 +36,6 @@ func selectRestoredCredentials(old, initial []*meridianv1.Credential, now time.T
 // copyScope returns credential without the fields that its cluster assigned.
 func copyScope(credential *meridianv1.Credential) *meridianv1.Credential {
 	scope := credential.CloneVT()
-	scope.Id, scope.CreateTime = 0, 0
+	scope.Id, scope.CreateTime, scope.KeyGeneration = 0, 0, 0
 	return scope
 }

@@ -17,3 +17,10 @@ func TestInitialCredentialReplacesOnlyOneOfTheBackup(t *testing.T) {
 		t.Fatalf("the restored credentials are %v, expected only service+3", selected)
 	}
 }
+
+func TestInitialCredentialReplacesOneThatWasReissued(t *testing.T) {
+	old := []*meridianv1.Credential{{Id: 1, Name: "service", Role: meridianv1.Role_ROLE_SERVICE, KeyGeneration: 1}}
+	if selected := selectRestoredCredentials(old, []*meridianv1.Credential{{Id: 9, Name: "service", Role: meridianv1.Role_ROLE_SERVICE}}, time.Now()); len(selected) > 0 {
+		t.Fatalf("the restored credentials are %v, expected none beside the initial one", selected)
+	}
+}

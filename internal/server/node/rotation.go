@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -80,7 +81,7 @@ func (s *adminService) RotateAuthority(ctx context.Context, request *meridianv1.
 	if request.Finish {
 		target = auth.PhaseSingle
 	}
-	for {
+	for hasTakenStep := false; ; hasTakenStep = true {
 		if err := s.CatchUp(ctx); err != nil {
 			return nil, err
 		}
@@ -88,15 +89,21 @@ func (s *adminService) RotateAuthority(ctx context.Context, request *meridianv1.
 		if err != nil {
 			return nil, err
 		}
-		switch step := next.Step - 1; {
+		step := next.Step - 1
+		if request.Finish {
+			if err := checkFinish(auth.GetCredential(ctx), step); err != nil {
+				return nil, err
+			}
+		}
+		// The leader checks this too, but by reports that may be seconds old.
+		collected, err := s.waitForAuthorityStep(ctx, step)
+		switch {
+		case err != nil:
+			return nil, err
 		case auth.GetPhase(step) == target:
-			return &meridianv1.RotateAuthorityResponse{Generation: auth.GetSigningGeneration(step)}, s.waitForAuthorityStep(ctx, step)
-		case request.Finish && auth.GetPhase(step) != auth.PhaseOverlapping:
-			return nil, status.Error(codes.FailedPrecondition, "the new keys are not in use yet: repeat `meridian authority rotate`")
-		case request.Finish && auth.GetCredential(ctx).GetKeyGeneration() < auth.GetSigningGeneration(step):
-			return nil, status.Error(codes.FailedPrecondition, "the caller's own token is of the old key: run `meridian credential reissue` on its file first")
+			return &meridianv1.RotateAuthorityResponse{Generation: auth.GetSigningGeneration(step), AlreadyFinished: request.Finish && !hasTakenStep}, nil
 		case request.Finish && !request.Force:
-			if err := s.verifyCredentialsAreReissued(ctx, step); err != nil {
+			if err := s.verifyCredentialsAreReissued(collected, step); err != nil {
 				return nil, err
 			}
 		}
@@ -106,37 +113,55 @@ func (s *adminService) RotateAuthority(ctx context.Context, request *meridianv1.
 	}
 }
 
-// waitForAuthorityStep returns nil once every node that answers has stored step.
-func (s *adminService) waitForAuthorityStep(ctx context.Context, step uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for {
+// checkFinish returns a gRPC status error unless caller may finish, or confirm the finish of, the rotation at step.
+func checkFinish(caller *meridianv1.Credential, step uint32) error {
+	switch {
+	case step == 0:
+		return status.Error(codes.FailedPrecondition, "no rotation has begun, and every token is still accepted: run `meridian authority rotate` first")
+	case auth.GetPhase(step) == auth.PhaseDistributing:
+		return status.Error(codes.FailedPrecondition, "the new keys are not in use yet: repeat `meridian authority rotate`")
+	case caller.GetKeyGeneration() < auth.GetSigningGeneration(step):
+		return status.Error(codes.FailedPrecondition, "the caller's own token is of the old key: run `meridian credential reissue` on its file first")
+	}
+	return nil
+}
+
+// waitForAuthorityStep returns a status in which every node has stored step, or after requestTimeout a gRPC status error that
+// names the others. A node that does not answer has confirmed nothing.
+func (s *adminService) waitForAuthorityStep(ctx context.Context, step uint32) (*meridianv1.ClusterStatus, error) {
+	for deadline := monotonic.GetTime() + requestTimeout; ; time.Sleep(statePollInterval) {
 		collected, err := s.GetStatus(ctx, nil)
 		if err != nil {
-			return status.Errorf(codes.Unavailable, "the step is taken, but not all nodes have stored it after %v: repeat the request", requestTimeout)
+			return nil, err
 		}
-		if !slices.ContainsFunc(collected.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Live && node.Usage.GetAuthorityStep() < step }) {
-			return nil
+		var awaited []uint32
+		for _, node := range collected.Nodes {
+			if !node.Live || node.Usage.GetAuthorityStep() < step {
+				awaited = append(awaited, node.Id)
+			}
 		}
-		time.Sleep(statePollInterval)
+		if len(awaited) == 0 {
+			return collected, nil
+		}
+		if monotonic.GetTime() >= deadline {
+			return nil, status.Errorf(codes.Unavailable, "nodes %v are down, or have not stored the present keys, and may accept earlier tokens: "+
+				"start them, or remove them with `meridian node remove`, and repeat the request", awaited)
+		}
 	}
 }
 
-// verifyCredentialsAreReissued returns an error if the end of the rotation at step would lock out a caller.
-func (s *adminService) verifyCredentialsAreReissued(ctx context.Context, step uint32) error {
-	collected, err := s.GetStatus(ctx, nil)
-	if err != nil {
-		return err
-	}
+// verifyCredentialsAreReissued returns an error if the end of the rotation at step would lock out a caller. collected has every node's report.
+func (s *adminService) verifyCredentialsAreReissued(collected *meridianv1.ClusterStatus, step uint32) error {
 	var usedIDs []uint64
 	for _, node := range collected.Nodes {
 		usedIDs = append(usedIDs, node.Usage.GetOutdatedCredentials()...)
 	}
 	var causes []string
 	now := s.authority.GetTime().UnixNano()
-	for _, record := range s.agent.State().Credentials {
+	state := s.agent.State()
+	for _, record := range state.Credentials {
 		switch credential := record.Credential; {
-		case credential.Revoked || credential.Role == meridianv1.Role_ROLE_JOIN || credential.ExpireTime != 0 && credential.ExpireTime <= now:
+		case state.IsRefused(credential) || credential.Role == meridianv1.Role_ROLE_JOIN || credential.ExpireTime != 0 && credential.ExpireTime <= now:
 		case credential.KeyGeneration < auth.GetSigningGeneration(step):
 			causes = append(causes, fmt.Sprintf("%s (ID %d) has not been reissued", credential.Name, credential.Id))
 		case slices.Contains(usedIDs, credential.Id):

@@ -92,3 +92,23 @@ func TestRotationReplacesTheKeysWhilePaymentsContinue(t *testing.T) {
 	c.expectOutput("generation 2 are trusted beside", "authority", "rotate")
 	c.checkBalances()
 }
+
+func TestFinishClaimsOnlyWhatItHasDone(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	c.expectRefusal("no rotation has begun", "authority", "rotate", "--finish")
+	c.createOperator()
+	c.expectOutput("generation 1 are trusted beside", "authority", "rotate")
+	c.expectOutput(auth.JoinTokenPrefix, "node", "join-token")
+	c.reissueCredentials()
+	c.expectOutput("Earlier tokens and join tokens are refused", "authority", "rotate", "--finish", "--force")
+	c.expectOutput("has replaced no key", "authority", "rotate", "--finish")
+	// The second operator has not been reissued, and both join tokens precede the finish.
+	for line := range strings.Lines(c.expectOutput("second", "credential", "list")) {
+		if isLockedOut := strings.Contains(line, " second ") || strings.Contains(line, " join "); isLockedOut != strings.Contains(line, " revoked ") {
+			t.Errorf("the list has %q, expected only the locked-out credentials as revoked", line)
+		}
+	}
+	// The other nodes cannot know that this one has stored the finish.
+	c.check(c.Nodes()[2].Kill())
+	c.expectRefusal("may accept earlier tokens", "authority", "rotate", "--finish")
+}
