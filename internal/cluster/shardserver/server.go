@@ -244,10 +244,11 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	historyOptions.FS, historyOptions.Directory = fs, fs.PathJoin(s.directory, historyDirectoryName)
 	historyOptions.Runtime = failureRuntime{s.options.Runtime, fail}
 	historyOptions.ReportDamage, historyOptions.ReplaceState = s.reportDamage, s.replaceHistoryState
+	historyOptions.RequestCheckpoint = func() { s.post(func() { s.group.RequestCheckpoint() }) }
 	if s.history, err = history.Open(historyOptions, s.checkpoints.durable.historyState); err != nil {
 		return err
 	}
-	if historyOptions.Archive == nil && s.history.HasDroppedSegments() && s.options.Logger != nil {
+	if historyOptions.Archive == nil && s.history.NeedsArchive() && s.options.Logger != nil {
 		s.options.Logger.Error("part of the history is only in an archive, and this node has no --archive; queries and repeated requests that need it fail", "shard", s.id)
 	}
 	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}

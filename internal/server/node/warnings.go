@@ -34,7 +34,7 @@ func listUsageWarnings(nodes []*meridianv1.NodeStatus) (warnings []string) {
 			warnings = append(warnings, formatSlowNodeWarning(node, slowness))
 		}
 		if cause := node.Usage.GetArchiveError(); cause != "" {
-			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, and keeps it on its disk: %s", node.Id, cause))
+			warnings = append(warnings, fmt.Sprintf("node %d cannot archive its history, or read a part of it: %s", node.Id, cause))
 		}
 		if sizeBytes := node.Usage.GetDeferredHistoryBytes(); sizeBytes > 0 {
 			warnings = append(warnings, fmt.Sprintf("node %d has yet to fetch %s of old history from the restored backup: keep that backup", node.Id, humanize.IBytes(sizeBytes)))

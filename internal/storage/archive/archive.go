@@ -158,21 +158,25 @@ func (a *Archiver) AdvanceArchive(ctx context.Context, logger *slog.Logger) {
 		return
 	}
 	go a.reportStalls(ctx, logger)
+	var failureTime time.Time
 	for delay := pollInterval; monotonic.Sleep(ctx, delay) == nil; {
 		message := ""
 		a.isAdvancing.Store(true)
 		hasAdvanced, err := a.Archive.Advance()
-		switch a.isAdvancing.Store(false); {
-		case err != nil && ctx.Err() == nil:
-			logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)
-			a.FailureCount.Add(1)
+		a.isAdvancing.Store(false)
+		if delay = pollInterval; err != nil && ctx.Err() == nil {
+			if time.Since(failureTime) >= failureInterval {
+				logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)
+				a.FailureCount.Add(1)
+				failureTime = time.Now()
+			}
 			// The error has a line for each shard, and they usually share the cause.
 			message, _, _ = strings.Cut(strings.ToValidUTF8(err.Error(), "\uFFFD"), "\n")
 			delay = failureInterval
-		case hasAdvanced:
+		}
+		// A lasting error of one log must not slow down the other logs, or its own repair.
+		if hasAdvanced {
 			delay = 0
-		default:
-			delay = pollInterval
 		}
 		a.lastError.Store(message)
 	}

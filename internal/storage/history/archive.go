@@ -104,7 +104,9 @@ type archiveProgress struct {
 	checkedCount atomic.Uint64
 	// presentCount is the number of segments that storeMissingObject has checked.
 	presentCount atomic.Uint64
-	index        indexArchiver
+	// retentionMarker is the number of the lowest retention marker, or math.MaxUint64. It belongs to Archive.Advance after Open.
+	retentionMarker uint64
+	index           indexArchiver
 }
 
 // getCounts does not block. Without the mutex, a segment may be dropped meanwhile.
@@ -121,6 +123,11 @@ func (l *Log) getFirstLocalPage() uint64 {
 // HasDroppedSegments reports whether some records are only in the archive. It is safe on any goroutine.
 func (l *Log) HasDroppedSegments() bool {
 	return slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.getFirstLocalPage() > 0 })
+}
+
+// NeedsArchive reports whether some records, or a part of their index, are only in the archive. It is safe on any goroutine.
+func (l *Log) NeedsArchive() bool {
+	return l.HasDroppedSegments() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.publishedVersion.Load().firstLocalAddress > 0 })
 }
 
 // UsesArchive reports whether the log has an archive, or has had one. Another replica may then have dropped
@@ -204,8 +211,14 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 		return false, err
 	}
 	// Each step has its own preconditions, so a damaged object that fails one must not hold back the others.
-	for _, step := range []func() (bool, error){l.storeMissingObject, l.archiveSegments, l.advanceIndex, l.dropSegments, l.dropIndex, l.copyFilters, l.fetchDroppedFiles} {
-		isAdvanced, stepError := step()
+	withoutVersion := func(step func() (bool, error)) func(*version) (bool, error) {
+		return func(*version) (bool, error) { return step() }
+	}
+	for _, step := range []func(*version) (bool, error){
+		withoutVersion(l.storeMissingObject), withoutVersion(l.archiveSegments), l.checkIndex, l.repairIndex, l.advanceIndex,
+		withoutVersion(l.dropSegments), l.dropIndex, l.copyFilters, l.fetchDroppedFiles, withoutVersion(l.recordRetention),
+	} {
+		isAdvanced, stepError := l.runWithVersion(step)
 		hasAdvanced, err = hasAdvanced || isAdvanced, errors.Join(err, stepError)
 	}
 	return hasAdvanced, err

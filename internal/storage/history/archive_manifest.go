@@ -46,7 +46,8 @@ func (m ArchiveManifest) getCatalogedPageCount() uint64 {
 	return m.runs[len(m.runs)-1].endAddress.getPageNumber()
 }
 
-// findReplacedRuns returns the indexes of the runs that added would replace, and whether it adds pages or replaces several.
+// findReplacedRuns returns the indexes of the runs that added would replace, and whether it adds pages, replaces several, or
+// replaces one of a lower level. Earlier releases ignore the last kind, which moves no boundary, so all replicas go on to accept the same runs.
 func (m ArchiveManifest) findReplacedRuns(added *archivedRun) (first, end int, isAccepted bool) {
 	countRunsUpTo := func(address recordAddress) (count int, isBoundary bool) {
 		index := slices.IndexFunc(m.runs, func(listed *archivedRun) bool { return listed.endAddress == address })
@@ -57,7 +58,7 @@ func (m ArchiveManifest) findReplacedRuns(added *archivedRun) (first, end int, i
 		return first, len(m.runs), isAccepted
 	}
 	end, _ = countRunsUpTo(added.endAddress)
-	return first, end, isAccepted && end-first > 1
+	return first, end, isAccepted && (end-first > 1 || end-first == 1 && added.level > m.runs[first].level)
 }
 
 func (m ArchiveManifest) acceptsRun(added *archivedRun) bool {
@@ -114,7 +115,9 @@ func (m ArchiveManifest) merge(proposal ArchiveManifest, pageCount uint64) Archi
 
 // MayProposeArchiveManifest reports whether ProposeArchiveManifest can have a proposal, now or later.
 func (l *Log) MayProposeArchiveManifest() bool {
-	return l.isArchiveRedundant() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.inheritedPageCount != unknownPageCount })
+	return l.isArchiveRedundant() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool {
+		return listed.inheritedPageCount != unknownPageCount || l.archive != nil && listed.getArchiveManifest().HasRuns()
+	})
 }
 
 // ProposeArchiveManifest returns what this replica knows, and reports whether the manifest lacks it. The log and its
@@ -138,14 +141,16 @@ func (l *Log) proposeOwnManifest() (proposal ArchiveManifest, isNew bool) {
 		proposal = ArchiveManifest{redundantPageCount: dueCount * l.segments.pagesPerSegment, inheritedPageCount: unknownPageCount}
 	}
 	manifest := l.getArchiveManifest()
-	if finished := l.archiveProgress.index.proposal.Load(); finished != nil && manifest.acceptsRun(finished) {
-		proposal.runs = []*archivedRun{finished}
+	for _, finished := range []*archivedRun{l.archiveProgress.index.proposal.Load(), l.archiveProgress.index.repairProposal.Load()} {
+		if finished != nil && manifest.acceptsRun(finished) {
+			proposal.runs = []*archivedRun{finished}
+		}
 	}
 	return proposal, proposal.HasRuns() || proposal.redundantPageCount > manifest.redundantPageCount || proposal.inheritedPageCount < manifest.inheritedPageCount
 }
 
 // MergeArchiveManifest applies the proposal of any replica, and reports damage if this one lacks a segment beyond the
-// result. It returns true if the deletions of runs or of several segments now wait for a state with that result. A single
+// result. It returns true if a repair, or the deletions of runs or of several segments, now wait for a state with that result. A single
 // segment is left to the next periodic checkpoint, or each segment would cost a checkpoint on all replicas at once.
 func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
 	target := l.findLog(proposal.target)
@@ -156,12 +161,16 @@ func (l *Log) mergeOwnManifest(proposal ArchiveManifest) (needsCheckpoint bool) 
 	previous := l.getArchiveManifest()
 	merged := previous.merge(proposal, l.tail.pageNumber)
 	l.setArchiveManifest(merged)
+	isRepair := proposal.HasRuns() && proposal.runs[0].level > completeLevel && previous.acceptsRun(proposal.runs[0])
+	if isRepair {
+		l.recentRequests.forgetKeys(proposal.runs[0].requests.maxOrderedKey)
+	}
 	if err := l.checkDroppedSegments(); err != nil {
 		l.reportDamage(fmt.Errorf("history %s: %w", l.directory.path, err))
 	}
 	confirmedCount := l.getDroppableCount(l.archiveProgress.redundantPageCount.Load())
 	hasDueIndexes := merged.getCatalogedPageCount() > previous.getCatalogedPageCount() && l.getFirstLocalPage() > l.archiveProgress.catalogedPageCount.Load()
-	return hasDueIndexes || merged.redundantPageCount != previous.redundantPageCount && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
+	return isRepair || hasDueIndexes || merged.redundantPageCount != previous.redundantPageCount && l.getDroppableCount(merged.redundantPageCount) > confirmedCount+1
 }
 
 func (l *Log) setArchiveManifest(manifest ArchiveManifest) {

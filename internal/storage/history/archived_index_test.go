@@ -363,7 +363,9 @@ func TestMergeOfADamagedArchivedRunHoldsBackNoDeletion(t *testing.T) {
 	f := replicas[0]
 	replicas.grow(3, 100)
 	oldest := f.log.version.archived[0]
-	store.objects[oldest.objects.getPartName(0)][100] ^= 1
+	// Without its catalog the run cannot be rebuilt.
+	offset, partBytes := int64(oldest.trees[indexTime].firstNode)*nodeBytes, int64(oldest.objects.partBytes)
+	store.objects[oldest.objects.getPartName(offset/partBytes)][offset%partBytes+100] ^= 1
 	var err error
 	for range 12 {
 		replicas.appendRecords(100)
@@ -391,7 +393,7 @@ func TestJobOfAFormerLeaderEndsOnceItsReceiptsAreDeleted(t *testing.T) {
 	endSegment := log.getArchiveManifest().getCatalogedPageCount()/log.segments.pagesPerSegment + 1
 	job := log.addIndexJob(0, makeAddress(endSegment*log.segments.pagesPerSegment, 0))
 	job.catalogBuilder = catalogBuilder{endSegment: endSegment}
-	if _, err := log.advanceIndex(); err != nil || slices.Contains(log.archiveProgress.index.jobs, job) {
+	if _, err := log.runWithVersion(log.advanceIndex); err != nil || slices.Contains(log.archiveProgress.index.jobs, job) {
 		t.Fatalf("advanceIndex returned %v, expected no error and the removal of the job", err)
 	}
 }
@@ -403,7 +405,7 @@ func TestIndexDropWaitsForAVersionWithTheConfirmedRuns(t *testing.T) {
 	f.log.SetLeader(false)
 	replicas.grow(1, 1000)
 	f.log.archiveProgress.catalogedPageCount.Store(f.log.getFirstLocalPage())
-	hasAdvanced, err := f.log.dropIndex()
+	hasAdvanced, err := f.log.runWithVersion(f.log.dropIndex)
 	if hasReceipt := slices.Contains(f.listFileNames(), makeReceiptName(0)); hasAdvanced || err != nil || !hasReceipt {
 		t.Fatalf("dropIndex returned %t and %v, and the log has receipt 0: %t, expected no step and the receipt", hasAdvanced, err, hasReceipt)
 	}

@@ -5,18 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
+
+// archivedRunID is random. Runs depend on the replica that wrote them, so unlike segments they do not share objects.
+type archivedRunID [2]uint64
 
 // archivedRun is the ArchiveManifest's description of a run in the archive. It is immutable.
 //
 // The run has the nodes of a local one, but of cachedBlockBytes, since a read costs a round trip. They are stored in objects of partBytes
 // each. Its summary is here, so opening it reads nothing. It starts and ends at the start of a page.
+// Its level is not that of a merge, but rises with a check or a repair (completeLevel).
 type archivedRun struct {
 	runSummary
-	// id is random. Runs depend on the replica that wrote them, so unlike segments they do not share objects.
-	id                   [2]uint64
+	id                   archivedRunID
 	firstAddress         recordAddress
 	nodeBytes, partBytes uint64
 }
@@ -33,7 +37,7 @@ func (a *archivedRun) appendTo(buffer []byte) []byte {
 }
 
 func readArchivedRun(reader *codec.Reader) *archivedRun {
-	a := &archivedRun{id: [2]uint64{reader.Fixed64(), reader.Fixed64()}, firstAddress: recordAddress(reader.Uint()), nodeBytes: reader.Uint(), partBytes: reader.Uint()}
+	a := &archivedRun{id: archivedRunID{reader.Fixed64(), reader.Fixed64()}, firstAddress: recordAddress(reader.Uint()), nodeBytes: reader.Uint(), partBytes: reader.Uint()}
 	if a.decode(slices.Clone(reader.Bytes()), a.id[0]) != nil || a.firstAddress >= a.endAddress ||
 		a.nodeBytes != nodeBytes && a.nodeBytes != cachedBlockBytes || a.partBytes == 0 {
 		reader.Fail()
@@ -46,7 +50,8 @@ func (l *Log) openArchivedRun(described *archivedRun) *run {
 	namePrefix := makeFileName(described.firstAddress.getPageNumber(), fmt.Sprintf("-%016x%016x-", described.id[0], described.id[1]))
 	return &run{
 		runSummary: described.runSummary, number: described.id[0], nodeBytes: int(described.nodeBytes),
-		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix}, cache: l.cache, cacheID: described.id[0] | 1<<63,
+		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix, failedRead: &l.archiveProgress.index.failedRead},
+		cache:   l.cache, cacheID: described.id[0] | 1<<63,
 	}
 }
 
@@ -60,6 +65,8 @@ type runObjects struct {
 	*archivedRun
 	archive    *Archive
 	namePrefix string
+	// failedRead receives a read that found an object missing or wrong, unless it has one.
+	failedRead *atomic.Pointer[failedRead]
 }
 
 func (o *runObjects) getPartName(part int64) string {

@@ -122,6 +122,11 @@ func (v *View) readBatches(index Index, searches []archivedSearch) error {
 
 // visitArchivedKey is visitKey for the addresses that only the archived runs cover.
 func (v *View) visitArchivedKey(index Index, from posting, minTimestamp *int64, visit func(recordAddress) bool) error {
+	if incomplete := v.version.incompleteRun; incomplete != nil && incomplete.maxTimestamp >= *minTimestamp && (index != indexRequest || v.version.mayLackRequest(from.key)) {
+		if err := v.getGapError(); err != nil {
+			return err
+		}
+	}
 	searches := v.appendArchivedSearches(nil, index, from, *minTimestamp)
 	err := v.readBatches(index, searches)
 	for err == nil && len(searches) > 0 && searches[0].run.maxTimestamp >= *minTimestamp {
@@ -153,6 +158,9 @@ func (v *View) preloadArchivedKeys(index Index, keys []uint64, bound recordAddre
 // visitArchivedLateRecords calls visit for at least the addresses from first on that only the archived runs cover, and that
 // have a key from minKey to maxKey in indexLate.
 func (v *View) visitArchivedLateRecords(first recordAddress, minKey, maxKey uint64, visit func(recordAddress) bool) error {
+	if incomplete := v.version.incompleteRun; incomplete != nil && first < incomplete.endAddress {
+		return newGapError(incomplete)
+	}
 	var searches []archivedSearch
 	for _, searched := range v.version.archived {
 		if max(first, searched.objects.firstAddress) < min(searched.endAddress, v.version.firstLocalAddress) && searched.mayContain(indexLate, minKey, maxKey) {

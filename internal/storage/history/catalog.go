@@ -57,13 +57,17 @@ func findArchivedRun(runs []*run, address recordAddress) *run {
 // findCatalogedSegment returns the segment with the page, which the ArchiveManifest covers. Replicas may have segments of
 // different sizes, so it need not be one of this log's.
 func (l *Log) findCatalogedSegment(page uint64) (archivedSegment, error) {
-	searched := findArchivedRun(l.publishedVersion.Load().archived, makeAddress(page, 0))
-	postings, err := searched.readPostings(indexSegment, posting{page << segmentFieldBits, maxAddress}, math.MaxUint64, segmentPostingCount, readBlocking)
+	return findArchivedRun(l.publishedVersion.Load().archived, makeAddress(page, 0)).findSegment(page)
+}
+
+// findSegment returns the segment with the page from the catalog of an archived run.
+func (r *run) findSegment(page uint64) (archivedSegment, error) {
+	postings, err := r.readPostings(indexSegment, posting{page << segmentFieldBits, maxAddress}, math.MaxUint64, segmentPostingCount, readBlocking)
 	if err != nil {
 		return archivedSegment{}, err
 	}
 	if len(postings) < segmentPostingCount || postings[0].key>>segmentFieldBits-page >= uint64(postings[0].address) {
-		return archivedSegment{}, searched.describeError(fmt.Errorf("the catalog has no segment with page %d", page))
+		return archivedSegment{}, r.describeError(fmt.Errorf("the catalog has no segment with page %d", page))
 	}
 	found := archivedSegment{pageCount: uint64(postings[0].address)}
 	found.firstPage = postings[0].key>>segmentFieldBits + 1 - found.pageCount

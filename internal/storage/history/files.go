@@ -70,6 +70,9 @@ func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err
 		return isFound
 	}
 	maxDroppedCount := min(s.getSealedCount(), s.getMaxDroppedCount(names))
+	if number, hasMarker := findRetentionMarker(names); hasMarker {
+		maxDroppedCount = min(maxDroppedCount, number)
+	}
 	counts.droppedCount = maxDroppedCount
 	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }); index >= 0 {
 		number, _ := parseFileName(names[index])

@@ -83,9 +83,8 @@ type filterFetch struct {
 }
 
 // copyFilters deletes the copies that are obsolete or damaged, and fetches one part of a missing one, the newest first.
-func (l *Log) copyFilters() (hasAdvanced bool, err error) {
-	archiver, current := &l.archiveProgress.index, l.acquireVersion()
-	defer l.releaseVersion(current)
+func (l *Log) copyFilters(current *version) (hasAdvanced bool, err error) {
+	archiver := &l.archiveProgress.index
 	isListed := func(number uint64) bool {
 		return l.isArchiveRedundant() && slices.ContainsFunc(current.archived, func(listed *run) bool { return listed.number == number })
 	}

@@ -80,6 +80,20 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 	return unorderedRequestBit | hash
 }
 
+// addAllPostings adds the postings of record to all indexes, and returns its key in indexRequest if it has one.
+func (m *memtable) addAllPostings(record *meridianv1.TransactionRecord, address recordAddress, isLate bool) (requestKey uint64, hasRequest bool) {
+	if hasRequest = record.Result != nil || record.Error != nil; hasRequest {
+		requestKey = makeRequestKey(record.Actor, record.RequestId)
+		m.addPosting(indexRequest, requestKey, address)
+	}
+	if record.Error == nil {
+		if m.addRecord(record, address); isLate {
+			m.addPosting(indexLate, uint64(record.Timestamp), address)
+		}
+	}
+	return requestKey, hasRequest
+}
+
 // addRecord adds the postings of a committed record to the exported indexes.
 func (m *memtable) addRecord(record *meridianv1.TransactionRecord, address recordAddress) {
 	if record.Result != nil {

@@ -35,8 +35,14 @@ type indexArchiver struct {
 	// damaged, if it is not nil, is a run of the manifest that failed its verification, and that the local files can replace.
 	damaged      *archivedRun
 	verification runVerification
-	// fetch is the merge of fetchIndex, or nil.
-	fetch       *merge
+	check        indexCheck
+	// repair is nil unless one is in progress. repairProposal is the result of selectRepairProposal.
+	repair         *indexRepair
+	repairProposal atomic.Pointer[archivedRun]
+	// failedRead is the first read of an archived run that has found an object missing or wrong since findFaultyRun last cleared it.
+	failedRead atomic.Pointer[failedRead]
+	// fetch and filterFetch are nil unless one is in progress.
+	fetch       *indexFetch
 	filterFetch *filterFetch
 }
 
@@ -64,7 +70,7 @@ func (l *Log) SetLeader(isLeader bool) {
 }
 
 // advanceIndex does one step of each job, and reports whether there was one.
-func (l *Log) advanceIndex() (hasAdvanced bool, err error) {
+func (l *Log) advanceIndex(current *version) (hasAdvanced bool, err error) {
 	if !l.isArchiveRedundant() || l.runtime.ClusterVersion().Active() < clusterversion.Version5 {
 		return false, nil
 	}
@@ -73,10 +79,10 @@ func (l *Log) advanceIndex() (hasAdvanced bool, err error) {
 	l.removeIndexJobs(func(job *indexJob) bool {
 		// Another leader's run has replaced the receipts that the job has yet to read.
 		lacksReceipts := job.writer == nil && job.catalogBuilder.nextSegment < firstReceipt
-		return lacksReceipts || !manifest.acceptsRun(job.output)
+		return lacksReceipts || !manifest.acceptsRun(job.output) || !current.hasArchivedRuns(job.inputs)
 	})
-	l.startIndexAppend(manifest)
-	l.startArchivedMerge()
+	l.startIndexAppend(current)
+	l.startArchivedMerge(current)
 	var proposal *archivedRun
 	var failed []*indexJob
 	for _, job := range archiver.jobs {
@@ -106,20 +112,25 @@ func (l *Log) removeIndexJobs(isRemoved func(*indexJob) bool) {
 }
 
 // startIndexAppend starts the job that archives the local runs, once enough segments have a receipt and are covered by them.
-func (l *Log) startIndexAppend(manifest ArchiveManifest) {
+func (l *Log) startIndexAppend(current *version) {
 	archiver, pagesPerSegment := &l.archiveProgress.index, l.segments.pagesPerSegment
-	firstPage, endSegment := manifest.getCatalogedPageCount(), min(l.archiveProgress.archivedCount.Load(), l.indexedSegmentCount.Load())
+	firstPage, endSegment := current.getArchivedEndAddress().getPageNumber(), min(l.archiveProgress.archivedCount.Load(), l.indexedSegmentCount.Load())
 	minSegmentCount := max(1, l.getLocalSegmentCount()/archivedRunsPerWindow)
-	if slices.Contains(manifest.runs, archiver.damaged) && endSegment*pagesPerSegment > firstPage {
+	if damaged := archiver.damaged; damaged != nil && (current.findArchivedRunByID(damaged.id) == nil || !l.hasLocalFilesFrom(current, damaged.firstAddress)) {
+		archiver.damaged = nil
+	}
+	if archiver.damaged != nil && endSegment*pagesPerSegment > firstPage {
 		firstPage = archiver.damaged.firstAddress.getPageNumber()
 	} else if !archiver.isLeader.Load() || endSegment < firstPage/pagesPerSegment+minSegmentCount {
 		return
 	}
-	if archiver.isAppending() {
+	// The output replaces whatever the manifest has from firstAddress on, so the inputs must cover all of it.
+	firstAddress, endAddress := makeAddress(firstPage, 0), makeAddress(endSegment*pagesPerSegment, 0)
+	if archiver.isAppending() || !l.hasLocalFilesFrom(current, firstAddress) || current.getFirstAddress(len(current.runs)) < endAddress {
 		return
 	}
-	job := l.addIndexJob(makeAddress(firstPage, 0), makeAddress(endSegment*pagesPerSegment, 0))
-	job.pinned = l.acquireVersion()
+	job := l.addIndexJob(firstAddress, endAddress)
+	job.pinned = current.acquire()
 	for index, input := range job.pinned.runs {
 		if input.endAddress > job.firstAddress && job.pinned.getFirstAddress(index) < job.output.endAddress {
 			job.inputs = append(job.inputs, input)
@@ -127,18 +138,22 @@ func (l *Log) startIndexAppend(manifest ArchiveManifest) {
 	}
 	job.buffers = make([]byte, len(job.inputs)*ioChunkBytes)
 	job.catalogBuilder = catalogBuilder{nextSegment: firstPage / pagesPerSegment, endSegment: endSegment, nextPage: firstPage}
-	for _, earlier := range manifest.runs {
+	for _, earlier := range current.archived {
 		if earlier.endAddress <= job.firstAddress {
 			job.catalogBuilder.maxTimestamp = earlier.maxTimestamp
 		}
 	}
 }
 
+// hasLocalFilesFrom reports whether the local runs of current and the receipts start at or before address.
+func (l *Log) hasLocalFilesFrom(current *version, address recordAddress) bool {
+	return max(current.firstLocalAddress, makeAddress(l.archiveProgress.firstReceipt.Load()*l.segments.pagesPerSegment, 0)) <= address
+}
+
 // startArchivedMerge merges the longest sequence of the newest runs that is mergeWidth times as large as its first. It leaves
-// out those that a replica has yet to verify, as far as this one can tell.
-func (l *Log) startArchivedMerge() {
-	archiver, current := &l.archiveProgress.index, l.acquireVersion()
-	defer l.releaseVersion(current)
+// out those that a replica has yet to verify, as far as this one can tell, and those up to the last that may have a gap.
+func (l *Log) startArchivedMerge(current *version) {
+	archiver := &l.archiveProgress.index
 	if !archiver.isLeader.Load() {
 		return
 	}
@@ -147,6 +162,9 @@ func (l *Log) startArchivedMerge() {
 			slices.ContainsFunc(archiver.jobs, func(job *indexJob) bool { return job.pinned == nil && job.output.endAddress >= candidate.endAddress })
 	})
 	for index, first := range candidates {
+		if slices.ContainsFunc(candidates[index:], func(input *run) bool { return !l.isKnownComplete(input) }) {
+			continue
+		}
 		firstAddress, last := first.objects.firstAddress, candidates[len(candidates)-1]
 		if last.endAddress.getPageNumber()-firstAddress.getPageNumber() >= mergeWidth*first.objects.getPageCount() {
 			job := l.addIndexJob(firstAddress, last.endAddress)
@@ -164,11 +182,16 @@ func (l *Log) makeArchivedBuffers(inputCount int) []byte {
 	return make([]byte, inputCount*max(cachedBlockBytes, l.getRunPartBytes()/archivedReadDivisor))
 }
 
-func (l *Log) addIndexJob(firstAddress, endAddress recordAddress) *indexJob {
-	job := &indexJob{merge: merge{firstAddress: firstAddress}, output: &archivedRun{
-		runSummary: runSummary{endAddress: endAddress}, id: [2]uint64{l.runtime.Random(), l.runtime.Random()}, firstAddress: firstAddress,
+// newIndexJob returns a job whose inputs the caller sets, once it has found that they have all postings of the range.
+func (l *Log) newIndexJob(firstAddress, endAddress recordAddress) *indexJob {
+	return &indexJob{merge: merge{firstAddress: firstAddress}, output: &archivedRun{
+		runSummary: runSummary{level: completeLevel, endAddress: endAddress}, id: archivedRunID{l.runtime.Random(), l.runtime.Random()}, firstAddress: firstAddress,
 		nodeBytes: uint64(cmp.Or(l.archive.RunNodeBytes, cachedBlockBytes)), partBytes: uint64(l.getRunPartBytes()),
 	}}
+}
+
+func (l *Log) addIndexJob(firstAddress, endAddress recordAddress) *indexJob {
+	job := l.newIndexJob(firstAddress, endAddress)
 	l.archiveProgress.index.jobs = append(l.archiveProgress.index.jobs, job)
 	return job
 }
@@ -220,5 +243,5 @@ func (l *Log) getIndexUrgency(job *indexJob) (urgency int) {
 func (l *Log) releaseIndexJobs() {
 	l.removeIndexJobs(func(*indexJob) bool { return true })
 	l.abandonIndexFetch()
-	_ = l.abandonFilterFetch() // The next Open deletes the file.
+	_, _ = l.abandonFilterFetch(), l.abandonIndexRepair() // The next Open deletes the files.
 }

@@ -17,30 +17,40 @@ type runVerification struct {
 
 // dropIndex does one step toward the deletion of the local runs and the receipts of dropped segments, as far as the manifest
 // of a confirmed state replaces them. It reports whether there was one.
-func (l *Log) dropIndex() (hasAdvanced bool, err error) {
+func (l *Log) dropIndex(current *version) (hasAdvanced bool, err error) {
 	if !l.isArchiveRedundant() {
 		return false, nil
 	}
-	progress, current := &l.archiveProgress, l.acquireVersion()
-	defer l.releaseVersion(current)
+	progress := &l.archiveProgress
 	verification, pagesPerSegment := &progress.index.verification, l.segments.pagesPerSegment
 	receiptAddress := makeAddress(progress.firstReceipt.Load()*pagesPerSegment, 0)
 	verification.endAddress = max(verification.endAddress, min(current.firstLocalAddress, receiptAddress))
 	dueAddress := makeAddress(min(progress.catalogedPageCount.Load(), l.getFirstLocalPage()), 0)
+	for _, listed := range current.archived {
+		if !l.isKnownComplete(listed) && listed.endAddress > min(current.firstLocalAddress, receiptAddress) {
+			dueAddress = min(dueAddress, listed.objects.firstAddress)
+		}
+	}
 	if verification.endAddress < dueAddress {
 		verified := findArchivedRun(current.archived, verification.endAddress)
 		// verified is nil if the confirmed manifest is newer than current.
-		if verified == nil || verified.objects.archivedRun == progress.index.damaged && progress.index.isAppending() {
+		if verified == nil {
+			return false, nil
+		}
+		isDamaged := progress.index.damaged != nil && progress.index.damaged.id == verified.objects.id
+		if isDamaged && progress.index.isAppending() {
 			return false, nil
 		}
 		if err := l.verifyArchivedPart(verified); err != nil {
-			isDamaged := errors.Is(err, errDamagedObject) || errors.Is(err, errMissingObject)
-			if isDamaged && verified.objects.firstAddress >= max(current.firstLocalAddress, receiptAddress) {
+			if isObjectFault(err) && l.hasLocalFilesFrom(current, verified.objects.firstAddress) {
 				progress.index.damaged = verified.objects.archivedRun
 			}
 			return false, err
 		}
-		hasAdvanced = true
+		// The part that had failed is the one that was read again.
+		if hasAdvanced = true; isDamaged {
+			progress.index.damaged = nil
+		}
 	}
 	endAddress := min(dueAddress, verification.endAddress)
 	hasDroppedReceipts, err := l.dropReceipts(endAddress.getPageNumber() / pagesPerSegment)

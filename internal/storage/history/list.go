@@ -109,13 +109,14 @@ func (v *View) listOwnRecords(selection Selection) (Listing, error) {
 }
 
 // endAtArchive follows a failed read of the archive. It limits the listing to the records that are later than all dropped
-// ones, and reports whether it has any. firstLocalPage is from the start of the search.
+// ones and all that only the archived runs index, and reports whether it has any. firstLocalPage is from the start of the search.
 func (l *lister) endAtArchive(firstLocalPage uint64) bool {
 	// The pending addresses are all local, or all dropped.
 	if l.err = nil; l.archivedPageCount == 0 {
 		l.examinePending()
 	}
-	boundary, err := l.reader.readPage(max(firstLocalPage, l.reader.view.log.getFirstLocalPage()))
+	view := l.reader.view
+	boundary, err := l.reader.readPage(max(firstLocalPage, view.log.getFirstLocalPage(), view.version.firstLocalAddress.getPageNumber()))
 	if l.err != nil || err != nil {
 		return false
 	}

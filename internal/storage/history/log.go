@@ -56,12 +56,15 @@ type Log struct {
 	spareBuffers    chan *pageBuffer
 	archive         *Archive
 	archiveProgress archiveProgress
+	// confirmedState is the last confirmed state.
+	confirmedState atomic.Pointer[state]
 	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
 	confirmedSegmentCount atomic.Uint64
 	// indexedSegmentCount is the number of segments that the runs of that state cover. Open reads the later ones.
 	indexedSegmentCount atomic.Uint64
 	archivedTimestamps  timestampCache
 	reportDamage        func(error)
+	requestCheckpoint   func()
 	// inheritedPageCount is what the log lacked when it opened a state of an earlier release, or else unknownPageCount.
 	inheritedPageCount uint64
 	// publishedVersion is version, for the readers that need no file of it.
@@ -143,18 +146,10 @@ func (l *Log) TakeDigest() uint64 {
 
 // indexRecord adds the postings of record, and reports whether one of them is in indexLate.
 func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAddress, isLate bool) bool {
-	if record.Result != nil || record.Error != nil {
-		key := makeRequestKey(record.Actor, record.RequestId)
-		l.recentRequests.addKey(key, address)
-		l.memtable.addPosting(indexRequest, key, address)
+	if requestKey, hasRequest := l.memtable.addAllPostings(record, address, isLate); hasRequest {
+		l.recentRequests.addKey(requestKey, address)
 	}
-	if record.Error != nil {
-		return false
-	}
-	if l.memtable.addRecord(record, address); isLate {
-		l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
-	}
-	return isLate
+	return isLate && record.Error == nil
 }
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.

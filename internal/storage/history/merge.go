@@ -80,11 +80,20 @@ func (l *Log) continueMerge(current *merge) {
 		l.startPacedTask(startTime, l.getMergeUrgency(current), func() { l.continueMerge(current) })
 		return
 	case current.writer != nil:
-		// The next Open deletes the partial file.
-		current.writer.run.file.Close()
+		if current.writer.run.file.Close(); !l.isClosed.Load() {
+			_ = l.deleteRuns([]*run{current.writer.run}) // The next Open deletes a partial file too.
+		}
 	}
 	l.releaseVersion(current.pinned)
-	// After an error the inputs stay in use, and the next Open merges them again.
+	if diskio.IsTransient(err) {
+		// The inputs may be dropped, or merged once the next run is written.
+		l.mutex.Lock()
+		for _, input := range current.inputs {
+			input.isMerging = false
+		}
+		l.mutex.Unlock()
+	}
+	// After an error the inputs stay in use.
 	if errors.Is(err, platform.ErrCorrupt) || diskio.IsTransient(err) {
 		_ = l.reportReadError(err)
 	} else {

@@ -36,6 +36,8 @@ type Options struct {
 	// ReportDamage receives, on any goroutine, the damage that a View, a merge or the archive finds. The log stays
 	// usable. With nil, it goes to Runtime.Fatal.
 	ReportDamage func(error)
+	// RequestCheckpoint, if it is not nil, asks on any goroutine for a Sync and its Confirm, although no record may be new. It does not block.
+	RequestCheckpoint func()
 	// ReplaceState durably stores an equivalent of the state that Open was given, before the log writes anything. Open
 	// calls it for a state of format version 1 that needs a disk block which is not full. With nil, it is not stored.
 	ReplaceState func(encodedState []byte) error
@@ -145,6 +147,7 @@ func newLog(options Options, opened state, origin ancestry) *Log {
 		memtableCapacity:  cmp.Or(options.MemtablePostingCount, defaultMemtablePostingCount),
 		bufferPageCount:   min(ioChunkBytes/pageBytes, opened.pagesPerSegment),
 		reportDamage:      options.ReportDamage,
+		requestCheckpoint: options.RequestCheckpoint,
 		spareBuffers:      make(chan *pageBuffer, maxSpareBufferCount),
 		memtable:          new(memtable),
 		maxLateness:       opened.maxLateness,
@@ -160,6 +163,10 @@ func newLog(options Options, opened state, origin ancestry) *Log {
 	if l.reportDamage == nil {
 		l.reportDamage = l.runtime.Fatal
 	}
+	if l.requestCheckpoint == nil {
+		l.requestCheckpoint = func() {}
+	}
+	l.archiveProgress.index.check.isComplete = map[archivedRunID]bool{}
 	// Logs with equal load would otherwise write all their runs at the same times.
 	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
 	recentFilterBytes := max(filterWordBytes, l.getBucketCount())
@@ -180,6 +187,7 @@ func newLog(options Options, opened state, origin ancestry) *Log {
 		next.memtables, next.firstLocalAddress = []*memtable{l.memtable}, opened.firstLocalAddress
 	})
 	l.setArchiveManifest(opened.archiveManifest)
+	l.confirmedState.Store(&opened)
 	return l
 }
 
@@ -227,16 +235,27 @@ func (l *Log) deleteUnlistedFiles(opened state, names []string) error {
 	if l.inheritedPageCount = unknownPageCount; isInherited {
 		l.inheritedPageCount = l.getFirstLocalPage()
 	}
+	marker, hasMarker := findRetentionMarker(names)
+	if l.archiveProgress.retentionMarker = marker; !hasMarker || l.isArchiveRedundant() {
+		l.archiveProgress.retentionMarker = math.MaxUint64
+	}
 	for _, name := range names {
 		switch number, suffix := parseFileName(name); {
 		case suffix == "" || suffix == dropMarkerSuffix && isInherited || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < opened.getSegmentCount():
+		case suffix == retentionMarkerSuffix && number == l.archiveProgress.retentionMarker:
 		case suffix == filterSuffix && l.openFilterCopy(number):
 		case suffix == receiptSuffix && number >= counts.firstReceipt && number < opened.getSealedCount():
 		default:
 			if err := l.directory.fs.Remove(l.directory.getPath(name)); err != nil {
 				return err
 			}
+		}
+	}
+	if l.isRetentionMarkerDue() {
+		// A full disk must not prevent the start. Archive.Advance or the next Open tries again.
+		if err := l.writeRetentionMarker(); !diskio.IsTransient(err) {
+			return err
 		}
 	}
 	return nil

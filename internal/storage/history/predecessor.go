@@ -179,6 +179,9 @@ func (l *Log) mayPredecessorsHaveRequest(slot command.Slot, key uint64) bool {
 			// The last run is being written, or the log is closed.
 			return true
 		}
+		if current.mayLackRequest(key) {
+			return true
+		}
 		if key >= unorderedRequestBit {
 			return !current.lacksUnorderedKey(key)
 		}

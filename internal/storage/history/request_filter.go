@@ -64,7 +64,12 @@ type requestFilterBuilder struct {
 }
 
 func newRequestFilterBuilder(maxTimestamp int64) requestFilterBuilder {
-	return requestFilterBuilder{firstFutureKey: uint64(maxTimestamp/nanosecondsPerMillisecond+1) << requestHashBits}
+	return requestFilterBuilder{firstFutureKey: getFirstFutureKey(maxTimestamp)}
+}
+
+// getFirstFutureKey returns the lowest time-ordered key that is later than timestamp.
+func getFirstFutureKey(timestamp int64) uint64 {
+	return uint64(timestamp/nanosecondsPerMillisecond+1) << requestHashBits
 }
 
 func (b *requestFilterBuilder) addKey(key uint64) {

@@ -145,6 +145,9 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 
 func (l *Log) screenOwnRecords(actor uint64, requestID command.RequestID, now int64) (lookup *RequestLookup, mayLog bool) {
 	current := l.publishedVersion.Load()
+	if current.incompleteRun != nil && current.mayLackRequest(makeRequestKey(actor, requestID[:])) {
+		return nil, false
+	}
 	if current.getFirstAddress(len(current.runs)) < current.droppableAddress {
 		// Another replica may have dropped a record that is in no run here.
 		return nil, l.IsRecentRequest(actor, requestID, now)

@@ -160,8 +160,15 @@ func (r *run) getNodeSeed(number uint32) uint64 { return mixKey(r.number)>>32 + 
 func (r *run) readNodes(buffer []byte, first uint32) (err error) {
 	if offset := int64(first) * int64(r.nodeBytes); r.objects == nil {
 		err = readExactly(r.file, buffer, offset)
-	} else if err = r.objects.readBytes(buffer, offset); err != nil {
-		return err
+	} else {
+		defer func() {
+			if isObjectFault(err) {
+				r.objects.failedRead.CompareAndSwap(nil, &failedRead{r.objects.id, first, uint32(len(buffer) / r.nodeBytes)})
+			}
+		}()
+		if err = r.objects.readBytes(buffer, offset); err != nil {
+			return err
+		}
 	}
 	if err == nil {
 		err = r.verifyNodeBlocks(buffer, first)

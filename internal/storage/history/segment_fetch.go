@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // Unless the archive is redundant, it must not be the only copy of a segment. The logs then fetch their dropped runs,
@@ -24,9 +26,7 @@ func (a *Archive) measureDroppedBytes() (totalBytes uint64) {
 
 // fetchDroppedFiles does one step of the copy, unless the dropped segments of all logs take more than half of the free space.
 // They may be the whole history of a cluster that has had a redundant archive.
-func (l *Log) fetchDroppedFiles() (hasAdvanced bool, err error) {
-	current := l.acquireVersion()
-	defer l.releaseVersion(current)
+func (l *Log) fetchDroppedFiles(current *version) (hasAdvanced bool, err error) {
 	if l.archive.IsRedundant || l.getFirstLocalPage() == 0 && current.firstLocalAddress == 0 {
 		return false, nil
 	}
@@ -34,20 +34,40 @@ func (l *Log) fetchDroppedFiles() (hasAdvanced bool, err error) {
 	if droppedBytes := l.archive.measureDroppedBytes(); err != nil || usage.AvailBytes < droppedBytes+max(droppedBytes, minFreeBytesAfterFetch) {
 		return false, nil //nolint:nilerr // The free space is unknown.
 	}
-	if current.firstLocalAddress > 0 {
+	switch {
+	case slices.ContainsFunc(current.archived, func(input *run) bool { return l.needsArchivedRun(current, input) && !l.isKnownComplete(input) }):
+		return false, nil
+	case current.firstLocalAddress > 0:
 		err = l.fetchIndex(current)
-	} else {
+	case l.confirmedState.Load().firstLocalAddress > 0:
+		// A fetched segment is durable at once, and the index only with a state. Once all segments are local, nothing may need the archive.
+		l.requestCheckpoint()
+		return false, nil
+	default:
 		err = l.fetchSegment()
 	}
 	return err == nil, err
 }
 
+// indexFetch is the merge of fetchIndex. hasFailed is true if its last step failed.
+type indexFetch struct {
+	merge
+	hasFailed bool
+}
+
 // fetchIndex does one step of a merge of the archived runs into a local run that precedes those of current.
 func (l *Log) fetchIndex(current *version) error {
 	archiver, oldest := &l.archiveProgress.index, current.runs[0]
+	if archiver.fetch != nil && !current.hasArchivedRuns(archiver.fetch.inputs) && archiver.fetch.hasFailed {
+		// A repair may have replaced the input that cannot be read.
+		l.abandonIndexFetch()
+	}
 	if archiver.fetch == nil {
+		if end := current.getArchivedEndAddress(); end < current.firstLocalAddress {
+			return fmt.Errorf("the archived runs end at address %d, and the local ones start at %d: %w", end, current.firstLocalAddress, platform.ErrCorrupt)
+		}
 		inputs := slices.DeleteFunc(slices.Clone(current.archived), func(input *run) bool { return input.objects.firstAddress >= current.firstLocalAddress })
-		started := &merge{inputs: inputs, buffers: l.makeArchivedBuffers(len(inputs))}
+		started := &indexFetch{merge: merge{inputs: inputs, buffers: l.makeArchivedBuffers(len(inputs))}}
 		if err := l.changeArchiveFiles(func() (err error) {
 			started.writer, err = l.createRun(oldest.level+1, current.firstLocalAddress, oldest.maxTimestamp)
 			return err
@@ -59,6 +79,7 @@ func (l *Log) fetchIndex(current *version) error {
 	throttle, writer := l.maintenance.NewThrottle(l.getArchiveUrgency), archiver.fetch.writer
 	previousNodeCount := writer.nodeCount
 	isComplete, err := archiver.fetch.runStep()
+	archiver.fetch.hasFailed = err != nil
 	if throttle.AddBytes(int(writer.nodeCount-previousNodeCount) * nodeBytes); writer.err != nil {
 		l.abandonIndexFetch()
 	}
@@ -68,6 +89,7 @@ func (l *Log) fetchIndex(current *version) error {
 	return l.changeArchiveFiles(func() error {
 		l.updateVersion(func(next *version) { next.runs, next.firstLocalAddress = slices.Insert(next.runs, 0, writer.run), 0 })
 		archiver.fetch = nil
+		l.requestCheckpoint()
 		return nil
 	})
 }

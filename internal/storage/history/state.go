@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -68,7 +69,8 @@ func decodeState(encoded []byte) (state, error) {
 	if err := verifyBlockUpToVersion(encoded, 0, generationStateVersion); err != nil {
 		return state{}, fmt.Errorf("state: %w", err)
 	}
-	reader := codec.NewReader(encoded[sealBytes:])
+	// A log keeps its confirmed state, whose slices refer to this copy.
+	reader := codec.NewReader(slices.Clone(encoded[sealBytes:]))
 	decoded := state{sequence: reader.Uint(), pagesPerSegment: reader.Uint(), pageCount: reader.Uint(), openPage: reader.Bytes(), maxLateness: reader.Int()}
 	for range reader.Count() {
 		decoded.runNumbers = append(decoded.runNumbers, reader.Uint())

@@ -106,6 +106,9 @@ func (l *Log) confirmState(confirmed state) {
 
 // noteConfirmedState lets the archive take the segments of confirmed. The caller holds l.mutex.
 func (l *Log) noteConfirmedState(confirmed state) {
+	if l.confirmedState.Load().sequence <= confirmed.sequence {
+		l.confirmedState.Store(&confirmed)
+	}
 	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
 	redundantPageCount := &l.archiveProgress.redundantPageCount
 	redundantPageCount.Store(max(redundantPageCount.Load(), confirmed.archiveManifest.redundantPageCount))

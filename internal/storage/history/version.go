@@ -22,6 +22,9 @@ type version struct {
 	filteredRuns []*run
 	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
 	droppableAddress recordAddress
+	// incompleteIDs has the archived runs in which this process has found a gap, and incompleteRun is the result of findIncompleteRun.
+	incompleteIDs []archivedRunID
+	incompleteRun *run
 }
 
 // acquire adds a reference to a version that has one, and returns the version.
@@ -38,6 +41,29 @@ func (v *version) getFirstAddress(index int) recordAddress {
 	return v.runs[index-1].endAddress
 }
 
+// getArchivedEndAddress returns the end of the archived runs.
+func (v *version) getArchivedEndAddress() recordAddress {
+	if len(v.archived) == 0 {
+		return 0
+	}
+	return v.archived[len(v.archived)-1].endAddress
+}
+
+// findArchivedRunByID returns nil if the version has no such run.
+func (v *version) findArchivedRunByID(id archivedRunID) *run {
+	if index := slices.IndexFunc(v.archived, func(listed *run) bool { return listed.objects.id == id }); index >= 0 {
+		return v.archived[index]
+	}
+	return nil
+}
+
+// hasArchivedRuns reports whether the version has each of runs that is not local.
+func (v *version) hasArchivedRuns(runs []*run) bool {
+	return !slices.ContainsFunc(runs, func(listed *run) bool {
+		return listed.objects != nil && v.findArchivedRunByID(listed.objects.id) == nil
+	})
+}
+
 // acquireVersion returns the current version, which the caller passes to releaseVersion.
 func (l *Log) acquireVersion() *version {
 	l.mutex.Lock()
@@ -45,12 +71,22 @@ func (l *Log) acquireVersion() *version {
 	return l.version.acquire()
 }
 
+// runWithVersion calls step with the current version, unless the log is closed. The version of a closed log has no local runs.
+func (l *Log) runWithVersion(step func(current *version) (hasAdvanced bool, err error)) (bool, error) {
+	current := l.acquireVersion()
+	defer l.releaseVersion(current)
+	if l.isClosed.Load() {
+		return false, nil
+	}
+	return step(current)
+}
+
 // updateVersion replaces the current version with a copy that change modifies, under l.mutex.
 func (l *Log) updateVersion(change func(next *version)) {
 	l.mutex.Lock()
 	previous := l.version
 	next := &version{
-		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress,
+		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress, incompleteIDs: previous.incompleteIDs,
 		runs: slices.Clone(previous.runs), filterCopies: slices.Clone(previous.filterCopies), memtables: slices.Clone(previous.memtables),
 	}
 	change(next)
@@ -61,6 +97,7 @@ func (l *Log) updateVersion(change func(next *version)) {
 		listed.referenceCount.Add(1)
 	}
 	next.summarizeRequests(l.archiveManifest)
+	next.incompleteRun = next.findIncompleteRun()
 	l.version = next.acquire()
 	l.publishedVersion.Store(next)
 	l.mutex.Unlock()

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -75,6 +75,15 @@ func (a *simulatedArchive) ReadObject(name string, offset, length int64, output 
 	return err
 }
 
+// isInjectedFault reports whether each error that err joins is errArchiveFault, or a full disk.
+func isInjectedFault(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined && strings.Contains(err.Error(), "\n") {
+		return !slices.ContainsFunc(joined.Unwrap(), func(cause error) bool { return !isInjectedFault(cause) })
+	}
+	// The error of a read has only the text of its cause.
+	return err == nil || strings.Contains(err.Error(), errArchiveFault.Error()) || errors.Is(err, syscall.ENOSPC)
+}
+
 // start returns the history.Archive of the present process of n, and advances it. It returns nil if a is nil.
 func (a *simulatedArchive) start(n *node) *history.Archive {
 	if a == nil {
@@ -98,8 +107,7 @@ func (a *simulatedArchive) start(n *node) *history.Archive {
 	var advance func()
 	advance = func() {
 		hasAdvanced, err := archive.Advance()
-		isExpected := err == nil || strings.Contains(err.Error(), errArchiveFault.Error()) || !errors.Is(err, history.ErrArchiveUnavailable) && !errors.Is(err, platform.ErrCorrupt)
-		if !isExpected && process.IsAlive() && !n.hasCorruptFile {
+		if !isInjectedFault(err) && process.IsAlive() && !n.hasCorruptFile {
 			l.fail("archive of node %d: %v", n.ID(), err)
 		}
 		maxDelay := 100 * time.Millisecond
