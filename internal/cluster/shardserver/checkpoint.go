@@ -280,7 +280,7 @@ func (s *Server) limitMemory(entryBytes int) {
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
 	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferDuringHandOver(retry) && !s.deferDuringBackup(retry) {
 		historyState := s.checkpoints.durable.historyState
-		s.exportCheckpoint(directory, s.history.Export, func(checkpoint replica.Checkpoint, err error) {
+		s.exportCheckpoint(directory, s.history.ExportForSnapshot, func(checkpoint replica.Checkpoint, err error) {
 			if err == nil {
 				err = s.verifyExport(directory, historyState)
 			}

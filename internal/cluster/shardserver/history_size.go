@@ -3,5 +3,5 @@ package shardserver
 // EstimateHistoryBytes is history.Log.EstimateTotalBytes. It is safe on any goroutine.
 func (s *Server) EstimateHistoryBytes() uint64 { return s.history.EstimateTotalBytes() }
 
-// NeedsArchive is history.Log.NeedsArchive. It is safe on any goroutine.
-func (s *Server) NeedsArchive() bool { return s.history.NeedsArchive() }
+// FindMissingHistory is history.Log.FindMissingHistory. It is safe on any goroutine.
+func (s *Server) FindMissingHistory() error { return s.history.FindMissingHistory() }

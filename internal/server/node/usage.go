@@ -22,8 +22,8 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			shardStats := server.Stats()
 			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
 			usage.ReadsTotal += shardStats.ReadCount
-			if p.archiver.Archive == nil && server.NeedsArchive() {
-				usage.ArchiveError = "a replica lacks old history that is only in an archive; restart the node with that --archive, and keep the archive until this warning has ended"
+			if err := server.FindMissingHistory(); err != nil && usage.ArchiveError == "" {
+				usage.ArchiveError = err.Error()
 			}
 			if shardStats.IsSealed {
 				usage.Sealed, usage.SealedShards = true, append(usage.SealedShards, uint32(shardID))

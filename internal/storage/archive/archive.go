@@ -2,7 +2,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,10 @@ const (
 	pollInterval = time.Second
 	// failureInterval is the pause after a failed upload. The segments stay on the local disk meanwhile.
 	failureInterval = 10 * time.Second
-	// stallTimeout is how long an attempt may transfer nothing before it counts as failing. A directory's calls have no timeout.
+	// stallTimeout is how long an attempt may transfer nothing before it counts as failing. A directory's writes have no timeout.
 	stallTimeout = 30 * time.Second
+	// directoryReadTimeout is above a bucket's, because a disk may have to spin up and a share to be mounted on demand.
+	directoryReadTimeout = 15 * time.Second
 	// minLocalSegmentCount keeps the records that most queries and repeated requests read on the local disk.
 	minLocalSegmentCount = 2
 	// maxConcurrentCallCount lets a page of 50 records take one round trip.
@@ -126,7 +127,7 @@ func Open(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, e
 			}
 			return names, err
 		},
-		LocalSegmentCount: uint64(max(minLocalSegmentCount, config.LocalBytes/cmp.Or(config.SegmentBytes, history.DefaultSegmentBytes))),
+		LocalSegmentCount: minLocalSegmentCount, LocalBytes: uint64(config.LocalBytes),
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)
 			logger.Error("a shard waits for the archive, to open or to check a repeated request ID", "error", err)
@@ -149,7 +150,7 @@ func (a *Archiver) openStore(ctx context.Context, config Config) (_ Store, err e
 		return OpenStore(ctx, config.Location)
 	}
 	a.directory, err = openMountedDirectory(config, func() bool { return a.Archive != nil && a.Archive.HasArchivedSegments() })
-	return a.directory, err
+	return &interruptibleDirectory{mountedDirectory: a.directory, ctx: ctx, readTimeout: directoryReadTimeout}, err
 }
 
 // AdvanceArchive runs until ctx ends. It is called once the cluster has formed, because a new archive has no marker before.

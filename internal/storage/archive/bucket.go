@@ -62,7 +62,7 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	// A query that had to open its connections would pay for their handshakes.
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	client, err := minio.New(parsed.Host, &minio.Options{
-		Creds: selectCredentials(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
+		Creds: selectCredentials(ctx), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
 		Transport: validatingTransport{transport},
 	})
 	if err != nil {
@@ -72,9 +72,9 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 }
 
 // newTransferContext returns a context that ends unless noteProgress is called in time.
-func (b *bucketStore) newTransferContext(sizeBytes int64) (_ context.Context, noteProgress, cancel func()) {
-	timeout := b.requestTimeout + time.Duration(sizeBytes/minBytesPerSecond)*time.Second
-	ctx, cancelWithCause := context.WithCancelCause(b.ctx)
+func newTransferContext(parent context.Context, timeout time.Duration, sizeBytes int64) (_ context.Context, noteProgress, cancel func()) {
+	timeout += time.Duration(sizeBytes/minBytesPerSecond) * time.Second
+	ctx, cancelWithCause := context.WithCancelCause(parent)
 	timer := time.AfterFunc(timeout, func() { cancelWithCause(fmt.Errorf("the store has made no progress for %v", timeout)) })
 	return ctx, func() { timer.Reset(timeout) }, func() {
 		timer.Stop()
@@ -136,7 +136,7 @@ func (b *bucketStore) CreateObject(name string, content []byte) error {
 }
 
 func (b *bucketStore) hasContent(name string, expected []byte) (bool, error) {
-	ctx, noteProgress, cancel := b.newTransferContext(int64(len(expected)))
+	ctx, noteProgress, cancel := newTransferContext(b.ctx, b.requestTimeout, int64(len(expected)))
 	defer cancel()
 	// The range has one more byte, which only a longer object fills.
 	var options minio.GetObjectOptions
@@ -161,7 +161,7 @@ func (b *bucketStore) uploadObject(name string, content *io.SectionReader, optio
 		return err
 	}
 	checksum := base64.StdEncoding.EncodeToString(digest.Sum(nil))
-	ctx, noteProgress, cancel := b.newTransferContext(content.Size())
+	ctx, noteProgress, cancel := newTransferContext(b.ctx, b.requestTimeout, content.Size())
 	defer cancel()
 	content = io.NewSectionReader(progressReader{content, noteProgress}, 0, content.Size())
 	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), checksum, "", options)
@@ -170,7 +170,7 @@ func (b *bucketStore) uploadObject(name string, content *io.SectionReader, optio
 
 // ReadObject implements history.ObjectStore.
 func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	ctx, noteProgress, cancel := b.newTransferContext(length)
+	ctx, noteProgress, cancel := newTransferContext(b.ctx, b.requestTimeout, length)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
@@ -220,7 +220,7 @@ func (b *bucketStore) ListObjectsWithPrefix(prefix string) ([]Object, error) {
 
 // listObjects relies neither on the order of a listing nor on its start-after parameter.
 func (b *bucketStore) listObjects(directory, namePrefix, startAfter string) (objects []Object, _ error) {
-	ctx, noteProgress, cancel := b.newTransferContext(0)
+	ctx, noteProgress, cancel := newTransferContext(b.ctx, b.requestTimeout, 0)
 	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, directory)+"/", "/") + namePrefix}
 	if startAfter != "" {
@@ -240,7 +240,7 @@ func (b *bucketStore) listObjects(directory, namePrefix, startAfter string) (obj
 
 // DeleteObject implements Store.
 func (b *bucketStore) DeleteObject(name string) error {
-	ctx, _, cancel := b.newTransferContext(0)
+	ctx, _, cancel := newTransferContext(b.ctx, b.requestTimeout, 0)
 	defer cancel()
 	// AWS answers 204 for a missing object, and some other stores NoSuchKey.
 	if err := describeError(ctx, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})); !errors.Is(err, fs.ErrNotExist) {

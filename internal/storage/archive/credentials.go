@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 
 // selectCredentials returns the first source of credentials that AWS's environment variables name. All but the keys in the
 // environment itself are renewed before they expire. Unlike AWS's SDKs, it uses no file or address that no variable selects.
-func selectCredentials() *credentials.Credentials {
+func selectCredentials(ctx context.Context) *credentials.Credentials {
 	switch {
 	case isAnyVariableSet("AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY"):
 		return credentials.NewEnvAWS()
@@ -17,7 +18,7 @@ func selectCredentials() *credentials.Credentials {
 		return credentials.NewIAM(os.Getenv("AWS_ENDPOINT_URL_STS"))
 	case isAnyVariableSet("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"):
 		// Keys without an expiry are read again for each request.
-		return credentials.NewFileAWSCredentials("", "")
+		return credentials.New(&profileProvider{ctx: ctx, processTimeout: credentialProcessTimeout})
 	case isAnyVariableSet("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"):
 		return credentials.NewIAM("")
 	case isAnyVariableSet("AWS_EC2_METADATA_SERVICE_ENDPOINT"):

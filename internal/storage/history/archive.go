@@ -74,9 +74,10 @@ type Archive struct {
 	VerifyStore func() error
 	// ProgressCount rises while Advance reads a segment or an object.
 	ProgressCount atomic.Uint64
-	// IsRedundant lets a log delete the segments of its ArchiveManifest, apart from its newest LocalSegmentCount sealed ones.
-	IsRedundant       bool
-	LocalSegmentCount uint64
+	// IsRedundant lets a log delete the segments of its ArchiveManifest, apart from its newest LocalSegmentCount sealed ones,
+	// or as many as LocalBytes holds if that is more.
+	IsRedundant                   bool
+	LocalSegmentCount, LocalBytes uint64
 	// WaitBeforeRetry blocks for a while after a duplicate check or an Open has failed with err, which wraps
 	// ErrArchiveUnavailable. It returns false if the node is stopping.
 	WaitBeforeRetry func(err error) bool
@@ -104,6 +105,8 @@ type archiveProgress struct {
 	checkedCount atomic.Uint64
 	// presentCount is the number of segments that storeMissingObject has checked.
 	presentCount atomic.Uint64
+	// isDiskLow is true while segments wait for the manifest, and the disk may soon accept no entry of the shard's log.
+	isDiskLow atomic.Bool
 	// retentionMarker is the number of the lowest retention marker, or math.MaxUint64. It belongs to Archive.Advance after Open.
 	retentionMarker uint64
 	index           indexArchiver
@@ -130,6 +133,19 @@ func (l *Log) NeedsArchive() bool {
 	return l.HasDroppedSegments() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.publishedVersion.Load().firstLocalAddress > 0 })
 }
 
+// FindMissingHistory returns an error if an index has a gap, or if the log needs an archive and has none. It is safe on any goroutine.
+func (l *Log) FindMissingHistory() error {
+	if l.archive == nil && l.NeedsArchive() {
+		return errors.New("a replica lacks old history that is only in an archive; restart the node with that --archive, and keep the archive")
+	}
+	for _, listed := range l.listLogs() {
+		if incomplete := listed.publishedVersion.Load().incompleteRun; incomplete != nil {
+			return newGapError(incomplete)
+		}
+	}
+	return nil
+}
+
 // UsesArchive reports whether the log has an archive, or has had one. Another replica may then have dropped
 // segments that are local here. It is safe on any goroutine.
 func (l *Log) UsesArchive() bool {
@@ -142,7 +158,12 @@ func (l *Log) getFreezePageNumber(firstPage uint64) uint64 {
 	if !l.isArchiveRedundant() {
 		return math.MaxUint64
 	}
-	return (firstPage/l.segments.pagesPerSegment + l.archive.LocalSegmentCount + 1) * l.segments.pagesPerSegment
+	return (firstPage/l.segments.pagesPerSegment + l.getConfiguredSegmentCount() + 1) * l.segments.pagesPerSegment
+}
+
+// getConfiguredSegmentCount returns how many sealed segments the archive lets the log keep. A log keeps the segment size of its creation.
+func (l *Log) getConfiguredSegmentCount() uint64 {
+	return max(l.archive.LocalSegmentCount, l.archive.LocalBytes/pageBytes/l.segments.pagesPerSegment)
 }
 
 // waitForArchive reports whether a read that returned err should be repeated, and if so blocks for a while.
@@ -231,6 +252,12 @@ func (l *Log) archiveSegments() (hasAdvanced bool, err error) {
 // dropSegments verifies each object again, because its receipt may be old, or from another archive.
 func (l *Log) dropSegments() (hasAdvanced bool, err error) {
 	progress := &l.archiveProgress
+	isDiskLow := false
+	if l.getDueSegmentCount()*l.segments.pagesPerSegment > l.getArchiveManifest().redundantPageCount {
+		usage, err := l.directory.fs.GetDiskUsage(l.directory.path)
+		isDiskLow = err == nil && usage.AvailBytes < minFreeBytesAfterFetch
+	}
+	progress.isDiskLow.Store(isDiskLow)
 	return l.advanceSegmentCount(&progress.droppedCount, min(progress.archivedCount.Load(), l.getDroppableCount(progress.redundantPageCount.Load())), l.dropSegment)
 }
 

@@ -136,17 +136,22 @@ func (l *Log) proposeOwnManifest() (proposal ArchiveManifest, isNew bool) {
 	proposal.inheritedPageCount = l.inheritedPageCount
 	if l.isArchiveRedundant() {
 		// Replicas delete at different times, so what one still has says nothing about the others.
-		counts := l.archiveProgress.getCounts()
-		dueCount := max(counts.droppedCount, l.getDroppableCount(counts.archivedCount*l.segments.pagesPerSegment))
-		proposal = ArchiveManifest{redundantPageCount: dueCount * l.segments.pagesPerSegment, inheritedPageCount: unknownPageCount}
+		proposal = ArchiveManifest{redundantPageCount: l.getDueSegmentCount() * l.segments.pagesPerSegment, inheritedPageCount: unknownPageCount}
 	}
 	manifest := l.getArchiveManifest()
+	if l.archiveProgress.isDiskLow.Load() && proposal.redundantPageCount > manifest.redundantPageCount {
+		// Only the deletions can free the disk for the entry that would allow them. The count is a maximum, so this replica may take
+		// it first. Its state is then true of its own files, and it goes on to propose the count to the others.
+		l.unloggedPageCount = proposal.redundantPageCount
+		l.setArchiveManifest(manifest.merge(proposal, l.tail.pageNumber))
+		l.requestCheckpoint()
+	}
 	for _, finished := range []*archivedRun{l.archiveProgress.index.proposal.Load(), l.archiveProgress.index.repairProposal.Load()} {
 		if finished != nil && manifest.acceptsRun(finished) {
 			proposal.runs = []*archivedRun{finished}
 		}
 	}
-	return proposal, proposal.HasRuns() || proposal.redundantPageCount > manifest.redundantPageCount || proposal.inheritedPageCount < manifest.inheritedPageCount
+	return proposal, l.unloggedPageCount > 0 || proposal.HasRuns() || proposal.redundantPageCount > manifest.redundantPageCount || proposal.inheritedPageCount < manifest.inheritedPageCount
 }
 
 // MergeArchiveManifest applies the proposal of any replica, and reports damage if this one lacks a segment beyond the
@@ -158,6 +163,9 @@ func (l *Log) MergeArchiveManifest(proposal ArchiveManifest) (needsCheckpoint bo
 }
 
 func (l *Log) mergeOwnManifest(proposal ArchiveManifest) (needsCheckpoint bool) {
+	if proposal.redundantPageCount >= l.unloggedPageCount {
+		l.unloggedPageCount = 0
+	}
 	previous := l.getArchiveManifest()
 	merged := previous.merge(proposal, l.tail.pageNumber)
 	l.setArchiveManifest(merged)
@@ -188,6 +196,15 @@ func (l *Log) getArchiveManifest() ArchiveManifest {
 }
 
 func (l *Log) isArchiveRedundant() bool { return l.archive != nil && l.archive.IsRedundant }
+
+// getDueSegmentCount returns the number of segments that the replica has deleted, or has archived and is due to delete.
+func (l *Log) getDueSegmentCount() uint64 {
+	if !l.isArchiveRedundant() {
+		return 0
+	}
+	counts := l.archiveProgress.getCounts()
+	return max(counts.droppedCount, l.getDroppableCount(counts.archivedCount*l.segments.pagesPerSegment))
+}
 
 // getDroppableCount returns the number of segments that this replica does not keep, given a redundantPageCount.
 func (l *Log) getDroppableCount(redundantPageCount uint64) uint64 {

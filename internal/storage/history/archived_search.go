@@ -122,10 +122,8 @@ func (v *View) readBatches(index Index, searches []archivedSearch) error {
 
 // visitArchivedKey is visitKey for the addresses that only the archived runs cover.
 func (v *View) visitArchivedKey(index Index, from posting, minTimestamp *int64, visit func(recordAddress) bool) error {
-	if incomplete := v.version.incompleteRun; incomplete != nil && incomplete.maxTimestamp >= *minTimestamp && (index != indexRequest || v.version.mayLackRequest(from.key)) {
-		if err := v.getGapError(); err != nil {
-			return err
-		}
+	if err := v.checkGap(index, from.key, *minTimestamp); err != nil {
+		return err
 	}
 	searches := v.appendArchivedSearches(nil, index, from, *minTimestamp)
 	err := v.readBatches(index, searches)

@@ -38,6 +38,11 @@ func (l *Log) CopyOpenSegment(encodedState []byte, path string) (*SegmentCopy, e
 	return &SegmentCopy{path, segment}, nil
 }
 
+// ExportForSnapshot is Export with the copies of filters, without which the receiver would need the archive for each random request ID.
+func (l *Log) ExportForSnapshot(encodedState []byte, outputDirectory string) error {
+	return l.ExportWithCopy(encodedState, outputDirectory, nil)
+}
+
 // ExportWithCopy is Export, but completes and moves prepared if that is not nil and still belongs to the open segment.
 // prepared must be from this Log, and cannot be used again. The export also has the copies of filters.
 func (l *Log) ExportWithCopy(encodedState []byte, outputDirectory string, prepared *SegmentCopy) error {

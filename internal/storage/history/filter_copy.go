@@ -12,8 +12,8 @@ import (
 // Each new random request ID is checked against the filter of every archived run. Those outgrow the memory within days, and the
 // archive could not serve their reads. So a replica keeps a copy of each on its disk, as far as they fit. The copy is a local
 // run that has only indexRequestFilter, with the same lines in smaller nodes, and whose number is the first word of the archived
-// run's id. It is a cache: no state, snapshot or backup has it, and a damaged one is fetched again. The shard that a split or a
-// merge creates gets hard links, since its fetch would take longer with each year.
+// run's id. It is a cache: no state or backup has it, and a damaged one is fetched again. A snapshot has it, and the shard that a
+// split or a merge creates gets hard links, since its fetch would take longer with each year, and fails in an outage.
 
 // filterDiskDivisor bounds the copies of a node to a part of its disk. One copy takes at most half of what is left of that, so
 // the many small runs always fit.

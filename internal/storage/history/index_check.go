@@ -75,6 +75,15 @@ func (c *indexCheck) checkSegment(view *View, checked *run) (isIndexed bool, err
 		c.nextPage = checked.endAddress.getPageNumber()
 		return true, nil
 	}
+	if checked.objects == nil {
+		pagesPerSegment := view.log.segments.pagesPerSegment
+		c.nextPage = (expected.address.getPageNumber()/pagesPerSegment + 1) * pagesPerSegment
+		_, err = checked.visitPostings(index, expected, expected.key, func(address recordAddress) bool {
+			isIndexed = address == expected.address
+			return false
+		})
+		return isIndexed, err
+	}
 	found, err := checked.readPostings(index, expected, expected.key, 1, readBlocking)
 	if err != nil || !slices.Contains(found, expected) {
 		return false, err
@@ -131,6 +140,9 @@ func (l *Log) newConfirmedView() *View {
 
 // findIncompleteRun returns the newest run that v searches although it is known to have a gap, or nil.
 func (v *version) findIncompleteRun() *run {
+	if v.incompleteLocalRun != nil {
+		return v.incompleteLocalRun
+	}
 	for _, listed := range slices.Backward(v.archived) {
 		if listed.objects.firstAddress < v.firstLocalAddress && slices.Contains(v.incompleteIDs, listed.objects.id) {
 			return listed
@@ -144,13 +156,14 @@ func (v *version) mayLackRequest(key uint64) bool {
 	return v.incompleteRun != nil && (key >= unorderedRequestBit || key < getFirstFutureKey(v.incompleteRun.maxTimestamp))
 }
 
-// getGapError returns the error of a search that needs the version's incompleteRun. It is nil for the apply queue, which has to
-// reach the same result on all replicas, and has to go on to apply the repair.
-func (v *View) getGapError() error {
-	if v.waitsForArchive {
+// checkGap returns an error if the search of key needs the version's incompleteRun. The apply queue gets none: it has to reach the
+// same result on all replicas, and to go on to apply the repair.
+func (v *View) checkGap(index Index, key uint64, minTimestamp int64) error {
+	incomplete := v.version.incompleteRun
+	if incomplete == nil || v.waitsForArchive || incomplete.maxTimestamp < minTimestamp || index == indexRequest && !v.version.mayLackRequest(key) {
 		return nil
 	}
-	return newGapError(v.version.incompleteRun)
+	return newGapError(incomplete)
 }
 
 func newGapError(incomplete *run) error {

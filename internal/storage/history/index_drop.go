@@ -160,7 +160,7 @@ func (l *Log) mayMergeRuns(first, last int) bool {
 	if !l.isArchiveRedundant() {
 		return true
 	}
-	runs, localPageCount := l.version.runs, l.archive.LocalSegmentCount*l.segments.pagesPerSegment
+	runs, localPageCount := l.version.runs, l.getConfiguredSegmentCount()*l.segments.pagesPerSegment
 	endPage := runs[last].endAddress.getPageNumber()
 	return endPage-l.version.getFirstAddress(first).getPageNumber() <= localPageCount/2 || runs[len(runs)-1].endAddress.getPageNumber()-endPage > 2*localPageCount
 }

@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
@@ -90,7 +89,7 @@ func (l *Log) continueIndexRepair(faulty *run) (hasAdvanced bool, err error) {
 	case repair == nil:
 		repair = &indexRepair{replaced: faulty, rebuild: newIndexRebuild(faulty.objects.firstAddress, faulty.endAddress)}
 		for _, index := range []Index{indexTime, indexSegment} {
-			if repair.catalog[index], err = faulty.readPostings(index, posting{0, maxAddress}, math.MaxUint64, -1, readBlocking); err != nil {
+			if repair.catalog[index], err = faulty.readTree(index, l.makeArchivedBuffers(1)); err != nil {
 				return false, fmt.Errorf("read the catalog of its segments: %w", err)
 			}
 		}
@@ -108,9 +107,24 @@ func (l *Log) continueIndexRepair(faulty *run) (hasAdvanced bool, err error) {
 	case repair.job.isFinished():
 		return false, nil
 	default:
-		err = l.continueIndexJob(repair.job)
+		if err = l.continueIndexJob(repair.job); err != nil || l.archive.IsRedundant {
+			break
+		}
+		// No operator has confirmed such a store, so the part may be in a mount point. The archive is the store that has the old run.
+		if err = faulty.readNodes(make([]byte, faulty.nodeBytes), faulty.trees[indexSegment].firstNode); err != nil {
+			repair.job = nil
+		}
 	}
 	return true, err
+}
+
+// readTree returns all postings of index. It uses buffer, and not the cache.
+func (r *run) readTree(index Index, buffer []byte) (postings []posting, _ error) {
+	iterator := runIterator{run: r, nextNode: r.trees[index].firstNode, endNode: r.trees[index].endNode, buffer: buffer}
+	for iterator.readNext() {
+		postings = append(postings, iterator.current)
+	}
+	return postings, iterator.err
 }
 
 // selectRepairProposal returns the output of the repair, or a run of current that has passed its check with completeLevel, or nil.

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // rewriteAsEarlierRelease merges all archived runs into one of level 0. That lacks the postings from the end of the second run
@@ -184,4 +187,60 @@ func TestRepairSurvivesAFailingStoreAndPowerLosses(t *testing.T) {
 	}
 	store.isFailing = func() bool { return false }
 	replicas.assertAllAnswers()
+}
+
+func TestGapThatAnEarlierReleaseHasFetchedIsRebuiltWithoutAnArchive(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+	replicas.grow(5, 400)
+	f := replicas[0]
+	f.options.Archive.IsRedundant = false
+	lost := replicas.rewriteAsEarlierRelease(60)[0]
+	// The earlier release had no check.
+	f.log.archiveProgress.index.check.isComplete[f.log.version.archived[0].objects.id] = true
+	requireNoError(t, replicas.drainArchives())
+	f.saveCheckpoint()
+	f.node.PowerOff()
+	f.options.Archive = nil
+	f.start()
+	for deadline := f.process.MonotonicTime() + time.Minute; f.log.FindMissingHistory() == nil; f.environment.RunFor(time.Microsecond) {
+		if f.process.MonotonicTime() > deadline {
+			t.Fatal("FindMissingHistory returned no error, expected the gap")
+		}
+	}
+	view := f.log.NewView()
+	_, err := view.FindRequest(lost.Actor, command.RequestID(lost.RequestId))
+	if view.Close(); !errors.Is(err, ErrArchiveUnavailable) {
+		t.Fatalf("FindRequest returned %v during the repair, expected ErrArchiveUnavailable", err)
+	}
+	for range 2 {
+		f.environment.RunFor(time.Minute)
+		requireNoError(t, f.log.FindMissingHistory())
+		f.assertLog(f.log, f.records, 10)
+		assertAllRequests(t, f.log, f.records)
+		f.saveCheckpoint()
+		f.node.PowerOff()
+		f.start()
+	}
+}
+
+func TestKnownIssueRunWithoutItsCatalogIsNotRebuilt(t *testing.T) {
+	store := newMemoryStore()
+	replicas := newAgedReplicaSet(t, store)
+	f := replicas[0]
+	maps.DeleteFunc(store.objects, func(name string, _ []byte) bool {
+		return strings.HasPrefix(name, f.log.version.archived[0].objects.namePrefix)
+	})
+	replicas.restart(f)
+	scanHistory := func() error {
+		view := f.log.NewView()
+		defer view.Close()
+		return view.Scan(0, math.MaxInt64, func(Entry) error { return nil })
+	}
+	if err := scanHistory(); !errors.Is(err, errMissingObject) {
+		t.Fatalf("Scan returned %v, expected errMissingObject", err)
+	}
+	if err := replicas.drainArchives(); !errors.Is(err, errMissingObject) {
+		t.Fatalf("the archive returned %v, expected a report of the missing object", err)
+	}
+	knownissue.ExpectFailure(t, scanHistory())
 }

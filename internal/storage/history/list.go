@@ -116,7 +116,11 @@ func (l *lister) endAtArchive(firstLocalPage uint64) bool {
 		l.examinePending()
 	}
 	view := l.reader.view
-	boundary, err := l.reader.readPage(max(firstLocalPage, view.log.getFirstLocalPage(), view.version.firstLocalAddress.getPageNumber()))
+	indexedAddress := view.version.firstLocalAddress
+	if incomplete := view.version.incompleteLocalRun; incomplete != nil {
+		indexedAddress = incomplete.endAddress
+	}
+	boundary, err := l.reader.readPage(max(firstLocalPage, view.log.getFirstLocalPage(), indexedAddress.getPageNumber()))
 	if l.err != nil || err != nil {
 		return false
 	}

@@ -82,6 +82,8 @@ type Log struct {
 	lookup             loggedLookup
 	// freezesAtSync is true from an Open that read the archive until the next Sync, whose state opens without it.
 	freezesAtSync bool
+	// unloggedPageCount, if it is not 0, is a redundantPageCount that this replica has taken, and that no entry has had yet.
+	unloggedPageCount uint64
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
 	maxLateness int64
 	// queuedPageCount is the number of pages that have been given to jobs.

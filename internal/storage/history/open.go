@@ -81,6 +81,9 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 		}
 		return nil, err
 	}
+	for _, listed := range l.listLogs() {
+		listed.startFetchedIndexCheck()
+	}
 	l.startBackgroundWork(opened)
 	for _, listed := range l.ancestry.predecessors {
 		listed.log.writeLastRun()

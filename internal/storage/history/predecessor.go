@@ -160,7 +160,7 @@ func (l *Log) closePredecessors(done func()) {
 // getLocalSegmentCount returns how many sealed segments the log keeps with a redundant archive. A predecessor keeps those that
 // would be local if its successors had continued it.
 func (l *Log) getLocalSegmentCount() uint64 {
-	localCount, successor := l.archive.LocalSegmentCount, l.ancestry.successor
+	localCount, successor := l.getConfiguredSegmentCount(), l.ancestry.successor
 	if successor == nil {
 		return localCount
 	}

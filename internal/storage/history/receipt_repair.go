@@ -59,6 +59,10 @@ func (l *Log) recoverDigest(number uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(names) == 0 {
+		// The object was read back once, and a store that is stopping may list nothing.
+		return nil, fmt.Errorf("%w: its listing has no object of %s", ErrArchiveUnavailable, makeSegmentName(number))
+	}
 	for _, name := range names {
 		digest, err := hex.DecodeString(strings.TrimSuffix(strings.TrimPrefix(name, prefix), segmentSuffix))
 		if err == nil && len(digest) == sha256.Size && countEqualBytes(digest, damaged[sealBytes:]) >= sha256.Size/2 {

@@ -41,3 +41,19 @@ func TestDamagedReceiptsAreRepairedAfterAnOpen(t *testing.T) {
 	}
 	requireNoError(t, f.drainArchive())
 }
+
+func TestEmptyListingDoesNotEndTheRepairOfAReceipt(t *testing.T) {
+	store := &memoryStore{}
+	f := newDroppingFixture(t, store, 3000)
+	f.node.Kill()
+	f.options.Archive.logs.Clear()
+	requireNoError(t, f.node.Disk().FlipBit("history/"+makeReceiptName(0), 20))
+	f.start()
+	reported := f.recordDamage()
+	f.options.Archive.ListObjectNames = func(string) ([]string, error) { return nil, nil }
+	if err := f.drainArchive(); !errors.Is(err, ErrArchiveUnavailable) || *reported != nil {
+		t.Fatalf("an empty listing returned %v and reported %v, expected only ErrArchiveUnavailable", err, *reported)
+	}
+	f.options.Archive.ListObjectNames = func(string) ([]string, error) { return slices.Sorted(maps.Keys(store.objects)), nil }
+	requireNoError(t, errors.Join(f.drainArchive(), f.log.VerifyExport(f.state, "history")))
+}

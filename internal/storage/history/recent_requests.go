@@ -72,9 +72,11 @@ func (r *recentRequests) isRemembered(key uint64) bool {
 	return r.maxForgottenKey.Load() < key && key < unorderedRequestBit
 }
 
-// forgetKeys notes that the time-ordered keys up to maxKey may be in no generation.
+// forgetKeys notes that the time-ordered keys up to maxKey may be in no generation. It is safe on any goroutine.
 func (r *recentRequests) forgetKeys(maxKey uint64) {
-	r.maxForgottenKey.Store(max(r.maxForgottenKey.Load(), maxKey))
+	for previous := r.maxForgottenKey.Load(); previous < maxKey && !r.maxForgottenKey.CompareAndSwap(previous, maxKey); {
+		previous = r.maxForgottenKey.Load()
+	}
 }
 
 func (r *recentRequests) addKey(key uint64, address recordAddress) {

@@ -90,7 +90,7 @@ func (l *Log) getArchiveUrgency() int {
 	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
 	finishedCount := progress.archivedCount.Load()
 	if l.archive.IsRedundant {
-		finishedCount = min(finishedCount, progress.droppedCount.Load()+l.archive.LocalSegmentCount)
+		finishedCount = min(finishedCount, progress.droppedCount.Load()+l.getConfiguredSegmentCount())
 	}
 	return int(sealedCount-min(finishedCount, sealedCount)) / 2
 }

@@ -22,9 +22,10 @@ type version struct {
 	filteredRuns []*run
 	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
 	droppableAddress recordAddress
-	// incompleteIDs has the archived runs in which this process has found a gap, and incompleteRun is the result of findIncompleteRun.
-	incompleteIDs []archivedRunID
-	incompleteRun *run
+	// incompleteIDs has the archived runs in which this process has found a gap, and incompleteLocalRun is such a local one or nil.
+	// incompleteRun is the result of findIncompleteRun.
+	incompleteIDs                     []archivedRunID
+	incompleteLocalRun, incompleteRun *run
 }
 
 // acquire adds a reference to a version that has one, and returns the version.
@@ -86,7 +87,8 @@ func (l *Log) updateVersion(change func(next *version)) {
 	l.mutex.Lock()
 	previous := l.version
 	next := &version{
-		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress, incompleteIDs: previous.incompleteIDs,
+		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress,
+		incompleteIDs: previous.incompleteIDs, incompleteLocalRun: previous.incompleteLocalRun,
 		runs: slices.Clone(previous.runs), filterCopies: slices.Clone(previous.filterCopies), memtables: slices.Clone(previous.memtables),
 	}
 	change(next)

@@ -150,6 +150,11 @@ func (v *View) visitKey(index Index, from posting, minTimestamp *int64, visit fu
 		if searched.maxTimestamp < *minTimestamp || searched.endAddress <= v.minAddress {
 			return nil
 		}
+		if searched == v.version.incompleteLocalRun {
+			if err := v.checkGap(index, from.key, *minTimestamp); err != nil {
+				return err
+			}
+		}
 		if !searched.mayContain(index, from.key, from.key) || v.version.getFirstAddress(position) > from.address {
 			continue
 		}
