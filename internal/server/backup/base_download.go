@@ -211,7 +211,7 @@ func (d *baseDownload) deferFile(file *meridianv1.BackupFile, source *deferred.S
 	if err != nil {
 		return err
 	}
-	return writePlaceholder(directory, file.Path, encoded)
+	return writePlaceholder(directory, file.Path, func(fullPath string) error { return deferred.WritePlaceholder(fullPath, encoded) })
 }
 
 // verifiedPartReader reads a range of a part only after verifying all of it. A placeholder keeps its tail for good.

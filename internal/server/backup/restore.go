@@ -59,7 +59,12 @@ func (b *Backup) readShard(shard *meridianv1.ShardBackup, consume func(path stri
 // RestoreReplica gives the new replica of shard in directory its state from source, unless it has state. files is the node's, which reads placeholders.
 func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard command.ShardID, directory string) error {
 	origin := shardserver.RestoreOrigin{ID: source.RestoreId, IdleTimestamp: source.CutTimestamp}
+	fetcher, endCopy := deferred.FindFS(files), func() {}
+	defer func() { endCopy() }()
 	err := shardserver.Restore(vfs.Default, directory, origin, func(outputDirectory string) error {
+		if fetcher != nil {
+			endCopy = fetcher.BeginCopy()
+		}
 		opened, err := Open(source.Directory)
 		if err != nil {
 			return err
@@ -68,7 +73,7 @@ func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard comman
 		if !bytes.Equal(opened.digest, source.ManifestSha256) || index < 0 {
 			return fmt.Errorf("%s holds another backup than the one given to `meridian restore`", source.Directory)
 		}
-		return opened.copyShard(files, opened.Manifest.Shards[index], outputDirectory)
+		return opened.copyShard(fetcher, opened.Manifest.Shards[index], outputDirectory, directory)
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard %d, whose backup must be at the same path on every initial node: %w", shard, err)
@@ -76,8 +81,9 @@ func RestoreReplica(files vfs.FS, source *meridianv1.RestoreSource, shard comman
 	return nil
 }
 
-// copyShard writes the files of shard to directory, each deferred one as a placeholder. It checks that files can read their locations.
-func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, directory string) error {
+// copyShard writes the files of shard to directory, from which the caller moves them to finalDirectory. It adds each deferred one to
+// files as a placeholder, and checks that files can read its location. files may be nil if none is deferred.
+func (b *Backup) copyShard(files *deferred.FS, shard *meridianv1.ShardBackup, directory, finalDirectory string) error {
 	output := fileSetWriter{output: vfs.Default, directory: directory}
 	defer output.abandonFile()
 	isReadable := map[string]bool{}
@@ -88,6 +94,8 @@ func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, director
 				return err
 			}
 			continue
+		} else if files == nil {
+			return fmt.Errorf("%s is deferred, and the node's file system cannot fetch it", listed.Path)
 		}
 		var encoded []byte
 		err := b.readShard(single, func(_ string, data []byte) error {
@@ -95,7 +103,9 @@ func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, director
 			return nil
 		})
 		if err == nil {
-			err = writePlaceholder(directory, listed.Path, encoded)
+			err = writePlaceholder(directory, listed.Path, func(path string) error {
+				return files.AddPlaceholder(path, filepath.Join(finalDirectory, listed.Path), encoded)
+			})
 		}
 		if err != nil {
 			return err
@@ -112,11 +122,11 @@ func (b *Backup) copyShard(files vfs.FS, shard *meridianv1.ShardBackup, director
 	return output.finishFile()
 }
 
-// writePlaceholder durably writes encoded, a result of deferred.EncodePlaceholder, to the relative path below directory.
-func writePlaceholder(directory, path string, encoded []byte) error {
+// writePlaceholder calls write to create a synced file at the relative path below directory, and makes its name durable.
+func writePlaceholder(directory, path string, write func(fullPath string) error) error {
 	fullPath, err := createParentDirectory(directory, path)
 	if err == nil {
-		err = deferred.WritePlaceholder(fullPath, encoded)
+		err = write(fullPath)
 	}
 	if err != nil {
 		return err
@@ -146,9 +156,13 @@ func (b *Backup) VerifyArchive(ctx context.Context, archive history.ObjectStore)
 
 // SumDeferredBytes returns, by location, the size of the history that the restored nodes fetch from there.
 func (b *Backup) SumDeferredBytes() map[string]int64 {
-	bytesByLocation := map[string]int64{}
+	bytesByLocation, isCounted := map[string]int64{}, map[string]bool{}
 	for _, file := range selectFiles(b.Manifest, func(file *meridianv1.BackupFile) bool { return file.DeferredLocation != "" }) {
-		bytesByLocation[file.DeferredLocation] += file.DeferredBytes
+		// A node keeps one copy of the files that shards share.
+		if !isCounted[file.Sha256] {
+			bytesByLocation[file.DeferredLocation] += file.DeferredBytes
+		}
+		isCounted[file.Sha256] = true
 	}
 	return bytesByLocation
 }

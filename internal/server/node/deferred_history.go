@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,10 +17,11 @@ func (p *process) startDeferredFS(base vfs.FS) *deferred.FS {
 	p.files = deferred.NewFS(ctx, base, func(location string) (deferred.ObjectReader, error) { return archive.OpenStore(ctx, location) })
 	// The data of a sandbox is deleted when it stops.
 	if !p.config.isSandbox {
+		directory := filepath.Join(p.config.DataDirectory, hostDirectoryName)
 		if p.identity.Topology.GetSettings().GetRestore() != nil {
-			p.files.FindPlaceholders(p.config.DataDirectory)
+			p.files.FindPlaceholders(directory)
 		}
-		go p.files.FetchFiles(p.config.DataDirectory, p.logger)
+		go p.files.FetchFiles(directory, p.logger)
 	}
 	return p.files
 }

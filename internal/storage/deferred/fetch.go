@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 )
 
 const (
@@ -27,11 +28,13 @@ const (
 	// passInterval is the pause after a pass over the directory, and failureInterval that after one with an error.
 	passInterval    = 5 * retryInterval
 	failureInterval = 5 * passInterval
+	// minFreeBytes is twice the reserve below which a node accepts no entries. The fetch pauses below it.
+	minFreeBytes = 256 << 20
 )
 
 // GetRemainingBytes returns the size of the known placeholders. Once it has been above 0, it is 0 only when none is left.
 func (f *FS) GetRemainingBytes() int64 {
-	if f.isFetching.Load() {
+	if f.tracker.needsBackup() {
 		return max(1, f.remainingBytes.Load())
 	}
 	return 0
@@ -40,39 +43,39 @@ func (f *FS) GetRemainingBytes() int64 {
 // FindPlaceholders makes GetRemainingBytes valid before FetchFiles has run.
 func (f *FS) FindPlaceholders(directory string) {
 	// FetchFiles reports the error.
-	placeholders, _ := listPlaceholders(directory)
-	f.remainingBytes.Store(sumBytes(placeholders))
-	f.isFetching.Store(len(placeholders) > 0)
+	placeholders, err := listPlaceholders(directory)
+	if f.remainingBytes.Store(sumBytes(placeholders)); len(placeholders) > 0 || err != nil {
+		f.tracker.notePlaceholder()
+	}
 }
 
 // FetchFiles fills the placeholders below directory until the context of f ends. It looks for them at its start, and
-// whenever one has been opened.
+// whenever one has been added or opened.
 func (f *FS) FetchFiles(directory string, logger *slog.Logger) {
-	// A pass can miss the files of a directory that is being renamed, so it takes two in a row to show that there are none.
-	const requiredEmptyPassCount = 2
-	for emptyPassCount := 0; ; {
+	for {
+		version := f.tracker.getVersion()
 		placeholders, err := listPlaceholders(directory)
-		if emptyPassCount++; len(placeholders) > 0 || err != nil {
-			emptyPassCount = 0
-		}
+		isComplete, wasFetching := false, false
 		if len(placeholders) > 0 {
 			f.remainingBytes.Store(sumBytes(placeholders))
-			f.isFetching.Store(true)
+			f.tracker.notePlaceholder()
 			logger.Info("fetching the old history of the restored backup", "bytes", f.GetRemainingBytes(), "location", placeholders[0].Location)
 			err = errors.Join(err, f.fetchPlaceholders(placeholders))
+		} else if err == nil {
+			isComplete, wasFetching = f.tracker.confirmEmpty(version)
 		}
 		delay := passInterval
-		if err != nil && f.ctx.Err() == nil {
-			logger.Error("cannot fetch the old history of the restored backup", "error", err, "retry_after", failureInterval)
-			delay = failureInterval
+		if err != nil {
+			if delay = failureInterval; f.ctx.Err() == nil && f.tracker.needsBackup() {
+				logger.Error("cannot fetch the old history of the restored backup", "error", err, "retry_after", delay)
+			}
 		}
-		if emptyPassCount >= requiredEmptyPassCount {
-			if f.isFetching.Swap(false) {
+		if isComplete {
+			if wasFetching {
 				logger.Info("this node has all history of the restored backup")
 			}
 			select {
-			case <-f.placeholderSeen:
-				emptyPassCount = 0
+			case <-f.tracker.wakeups:
 			case <-f.ctx.Done():
 				return
 			}
@@ -99,27 +102,46 @@ func sumBytes(placeholders []placeholder) (sizeBytes int64) {
 // every query of old history needs them, and then the newest segments.
 func listPlaceholders(directory string) ([]placeholder, error) {
 	placeholdersByDigest := map[string][]placeholder{}
-	var firstError error
-	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		found := placeholder{path: path}
-		if err == nil && MayDefer(path) {
-			if found.info, err = entry.Info(); err == nil && found.info.Size()%2 != 0 {
-				found.Source, _, err = ReadPlaceholder(path)
-			}
+	err := visitFiles(directory, nil, func(path string, info fs.FileInfo) (err error) {
+		found := placeholder{path: path, info: info}
+		if info.Size()%2 != 0 {
+			found.Source, _, err = ReadPlaceholder(path)
 		}
-		if found.Source != nil && !slices.ContainsFunc(placeholdersByDigest[found.SHA256], func(other placeholder) bool { return os.SameFile(other.info, found.info) }) {
+		if found.Source != nil && !slices.ContainsFunc(placeholdersByDigest[found.SHA256], func(other placeholder) bool { return os.SameFile(other.info, info) }) {
 			placeholdersByDigest[found.SHA256] = append(placeholdersByDigest[found.SHA256], found)
 		}
-		// The node's user may not be able to read lost+found.
-		if !errors.Is(err, fs.ErrNotExist) && (MayDefer(path) || !errors.Is(err, fs.ErrPermission)) {
-			firstError = cmp.Or(firstError, err)
-		}
-		return nil
+		return err
 	})
 	placeholders := slices.Concat(slices.Collect(maps.Values(placeholdersByDigest))...)
 	return slices.SortedFunc(slices.Values(placeholders), func(left, right placeholder) int {
 		return cmp.Or(cmp.Compare(filepath.Ext(left.path), filepath.Ext(right.path)), cmp.Compare(filepath.Base(right.path), filepath.Base(left.path)))
-	}), firstError
+	}), err
+}
+
+// visitFiles passes each file at or below path to visit, and follows symbolic links, unless they lead to one of ancestors. It goes on after
+// an error, and returns the first. A file that was deleted is no error, but a link without a target is: its disk may be unmounted.
+func visitFiles(path string, ancestors []fs.FileInfo, visit func(path string, info fs.FileInfo) error) error {
+	info, err := os.Stat(path)
+	var entries []fs.DirEntry
+	switch {
+	case err != nil:
+	case !info.IsDir():
+		err = visit(path, info)
+	case !slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }):
+		entries, err = os.ReadDir(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, linkError := os.Readlink(path); linkError != nil {
+			return nil
+		}
+	}
+	for _, entry := range entries {
+		// The node's user may not be able to read lost+found.
+		if name := entry.Name(); name != directories.LostAndFoundName && (MayDefer(name) || !entry.Type().IsRegular()) {
+			err = cmp.Or(err, visitFiles(filepath.Join(path, name), append(ancestors, info), visit))
+		}
+	}
+	return err
 }
 
 // fetchPlaceholders goes on after an error, and returns the first.
@@ -153,6 +175,9 @@ func (f *FS) fetchFile(path string) error {
 	for offset := int64(0); offset < source.SizeBytes; offset += fetchStepBytes {
 		startTime, content := time.Now(), buffer[:min(fetchStepBytes, source.SizeBytes-offset)]
 		holeBytes := max(0, min(int64(len(content)), source.TailOffset-offset))
+		if usage, err := f.GetDiskUsage(filepath.Dir(path)); err == nil && holeBytes > 0 && usage.AvailBytes < minFreeBytes {
+			return fmt.Errorf("the disk has %d bytes free, and the fetch waits until it has %d", usage.AvailBytes, minFreeBytes)
+		}
 		if err := f.readSource(source, content[:holeBytes], offset, nil); err != nil {
 			return err
 		}

@@ -29,15 +29,15 @@ type FS struct {
 	openStore func(location string) (ObjectReader, error)
 	// storesByLocation has ObjectReader values.
 	storesByLocation sync.Map
-	// placeholderSeen wakes FetchFiles.
-	placeholderSeen chan struct{}
-	remainingBytes  atomic.Int64
-	isFetching      atomic.Bool
+	// filesByDigest has *sharedFile values.
+	filesByDigest  sync.Map
+	tracker        tracker
+	remainingBytes atomic.Int64
 }
 
 // NewFS wraps base, which must be the operating system's. Reads of sources end with ctx.
 func NewFS(ctx context.Context, base vfs.FS, openStore func(location string) (ObjectReader, error)) *FS {
-	return &FS{FS: base, ctx: ctx, openStore: openStore, placeholderSeen: make(chan struct{}, 1)}
+	return &FS{FS: base, ctx: ctx, openStore: openStore, tracker: tracker{wakeups: make(chan struct{}, 1)}}
 }
 
 // Unwrap implements vfs.FS.
@@ -56,11 +56,7 @@ func (f *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	} else if source == nil {
 		return file, nil
 	}
-	f.isFetching.Store(true)
-	select {
-	case f.placeholderSeen <- struct{}{}:
-	default:
-	}
+	f.tracker.notePlaceholder()
 	return &placeholderFile{File: file, files: f, source: source}, nil
 }
 

@@ -71,11 +71,19 @@ func EncodePlaceholder(path string, source *Source, store ObjectReader) ([]byte,
 	return append(binary.LittleEndian.AppendUint32(append(encoded, description...), uint32(len(description))), trailerMagic...), err
 }
 
-// WritePlaceholder creates or replaces the file at path with encoded, a result of EncodePlaceholder, and syncs it.
-func WritePlaceholder(path string, encoded []byte) error {
+func decodePlaceholder(path string, encoded []byte) (*Source, error) {
 	source, err := readTrailer(bytes.NewReader(encoded), int64(len(encoded)))
 	if source == nil {
-		return errors.Join(fmt.Errorf("%s is no placeholder", path), err)
+		return nil, errors.Join(fmt.Errorf("%s is no placeholder", path), err)
+	}
+	return source, nil
+}
+
+// WritePlaceholder creates or replaces the file at path with encoded, a result of EncodePlaceholder, and syncs it.
+func WritePlaceholder(path string, encoded []byte) error {
+	source, err := decodePlaceholder(path, encoded)
+	if err != nil {
+		return err
 	}
 	file, err := os.Create(path)
 	if err != nil {
