@@ -154,14 +154,10 @@ func (r repository) holdParts(source *base, names []string) error {
 	return err
 }
 
-// excludeHeldParts returns those of parts that no hold names.
-func (r repository) excludeHeldParts(parts []archive.Object) ([]archive.Object, error) {
+// excludeHeldParts returns those of parts that no hold among objects, a listing of baseDirectory, names.
+func (r repository) excludeHeldParts(parts, objects []archive.Object) ([]archive.Object, error) {
 	if len(parts) == 0 {
 		return nil, nil
-	}
-	objects, err := r.store.ListObjects(baseDirectory, "")
-	if err != nil {
-		return nil, err
 	}
 	for _, object := range objects {
 		if !strings.Contains(object.Name, holdInfix) {

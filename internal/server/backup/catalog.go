@@ -106,7 +106,7 @@ func checksumIncrement(at position, content []byte) []byte {
 // catalog lists what a location holds. It has no I/O.
 //
 // The command whose ID is in the newest stored version is the location's only writer. It records a base before it uploads
-// an object of it, and deletes only objects that no record refers to. Increments are recorded after their upload, so
+// an object of it, and deletes only objects that deleteGarbage shows to be unneeded. Increments are recorded after their upload, so
 // the location may have a tail that the stored version lacks. Every object has its own digests, so a lost catalog, or
 // the absent one of an earlier release, is rebuilt from a listing.
 type catalog struct {
@@ -127,7 +127,8 @@ type catalog struct {
 	// stored is the listing of the version that this catalog was read from or last written to, or the zero value.
 	stored archive.Object
 	// removedBaseIDs has the bases whose records were removed since the load. No other manifest is garbage.
-	removedBaseIDs []string
+	// failedBaseIDs has those whose upload by this command has failed, and whose parts therefore no other base or hold has.
+	removedBaseIDs, failedBaseIDs []string
 }
 
 func (c *catalog) clone() *catalog {
@@ -215,6 +216,11 @@ func (c *catalog) removeRecords(names ...string) {
 	for _, records := range []*[]record{&c.Bases, &c.Runs} {
 		*records = slices.DeleteFunc(*records, func(other record) bool { return isRemoved[other.getName()] })
 	}
+}
+
+// forgetBase removes the record of a base whose manifest was not found. If there is one after all, the next load records it.
+func (c *catalog) forgetBase(id string) {
+	c.Bases = slices.DeleteFunc(c.Bases, func(other record) bool { return other.BaseID == id })
 }
 
 // applyVerification stores verified, the result of a verification of an earlier copy of a record. It reports whether the state has changed.

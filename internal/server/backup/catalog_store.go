@@ -176,7 +176,7 @@ func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
 		if recorded := c.findRecord(found.id); recorded != nil && !recorded.isUnfinished() {
 			continue
 		} else if recorded != nil {
-			c.removeRecords(found.id)
+			c.forgetBase(found.id)
 		}
 		// The retention needs the times. After a failed read, the verification sets them.
 		added := record{BaseID: found.id, First: found.position, Last: found.position, State: stateUnverified}

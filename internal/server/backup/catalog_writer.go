@@ -196,7 +196,7 @@ func (w *catalogWriter) readTail(ctx context.Context) error {
 		if err = newMissingObjectError(last.getIncrementName()); len(objects) > 0 {
 			increment, err = source.readIncrement(objects[len(objects)-1])
 		}
-		switch {
+		switch err = source.confirmDamage(err); {
 		case isDamage(err):
 			logDamage(w.logger, err)
 		case err != nil:

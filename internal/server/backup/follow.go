@@ -131,7 +131,7 @@ func IsContinuous(location string) bool {
 func (f *follower) run(ctx, workContext context.Context) error {
 	err := retryAttempt(ctx, func() error {
 		err := f.writer.load(workContext, false)
-		if err != nil && !isBucketOutage(err) {
+		if err != nil && !isBucketOutage(err) && !errors.Is(err, errIncompleteListing) {
 			return permanentError{err}
 		}
 		return err
@@ -212,12 +212,13 @@ func (f *follower) advance(ctx, workContext context.Context) (stored *meridianv1
 	if roleError != nil || isPermanent(err) || errors.Is(err, errCatalogReplaced) || w.role == roleCandidate && errors.Is(err, fs.ErrExist) {
 		return stored, err
 	}
-	if f.steps.startSteps(ctx); w.role == roleWriter && time.Since(w.commitTime) >= checkInterval {
-		// The increments do not need the catalog.
+	// The catalog is stored before a deletion starts, or it would list deleted objects after a crash. The increments do not need it.
+	if w.role == roleWriter && time.Since(w.commitTime) >= checkInterval {
 		if err := w.commit(); err != nil {
 			f.Logger.Warn("the catalog is out of date", "error", err)
 		}
 	}
+	f.steps.startSteps(ctx)
 	return stored, err
 }
 
@@ -277,7 +278,7 @@ func (f *follower) finish(ctx context.Context, startTime time.Time) error {
 	err := retryAttempt(ctx, func() error { return f.verifyLastIncrement(ctx) })
 	// The next writer rebuilds what a failure leaves out.
 	if f.writer.repository.verifyEpoch(f.writer.catalog) == nil && f.writer.commit() == nil {
-		_, _ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, false)
+		_, _ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, garbageOptions{})
 	}
 	if err == nil {
 		f.source.recordBackup(ctx, startTime)

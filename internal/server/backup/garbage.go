@@ -14,16 +14,22 @@ import (
 // errUnknownBase reports a manifest that a catalog has never listed. That catalog may be of another volume, and is loaded again.
 var errUnknownBase = errors.New("the location has a base that the catalog does not know")
 
-// deleteGarbage deletes the objects that no record of c needs, and returns the parts among them. Increments are listed only with hasRetention.
+type garbageOptions struct {
+	// Increments are listed only with hasRetention.
+	hasRetention   bool
+	isLocationFull bool
+}
+
+// deleteGarbage deletes the objects that no record of c needs, as far as selectProvenGarbage allows, and returns the parts among them.
 //
 // It lists the objects before it verifies the epoch of c: a later writer stores its own epoch before any object, so none of its
 // objects is deleted. That writer may still have a base that c has not, and take it as a parent. But it reads the parent's
 // manifest after it has stored its epoch, and the epoch is verified again between the deletions of the manifests and of the parts.
 // So either it finds no parent, or the parts stay.
-func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (deletedParts []archive.Object, err error) {
+func (r repository) deleteGarbage(ctx context.Context, c *catalog, options garbageOptions) (deletedParts []archive.Object, err error) {
 	garbage := map[string][]archive.Object{}
 	for _, directory := range repositoryDirectories {
-		if directory == incrementDirectory && !hasRetention {
+		if directory == incrementDirectory && !options.hasRetention {
 			continue
 		}
 		objects, err := r.store.ListObjects(directory, "")
@@ -32,26 +38,87 @@ func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention 
 		}
 		garbage[directory] = slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) })
 	}
-	for _, manifest := range garbage[baseDirectory] {
-		// A load gives each such name a record.
-		id := parseBaseName(manifest.Name).id
-		if strings.HasSuffix(manifest.Name, baseSuffix) && c.findRecord(id) == nil && !slices.Contains(c.removedBaseIDs, id) {
-			return nil, fmt.Errorf("%s: %w", manifest.Name, errUnknownBase)
-		}
+	if _, err := c.listUnrecordedManifests(garbage[baseDirectory]); err != nil {
+		return nil, err
 	}
 	parts := r.excludeSharedParts(c, garbage[basePartDirectory])
 	// Without its manifest, a base needs neither its parts nor its increments.
 	if err := r.deleteInEpoch(ctx, c, garbage[baseDirectory]); err != nil {
 		return nil, err
 	}
-	parts, err = r.excludeHeldParts(parts)
-	if err := r.deleteInEpoch(ctx, c, slices.Concat(garbage[incrementDirectory], parts, garbage[catalogDirectory])); err != nil {
+	parts, increments, err := r.selectProvenGarbage(c, parts, garbage[incrementDirectory], options.isLocationFull)
+	if err := r.deleteInEpoch(ctx, c, slices.Concat(increments, parts, garbage[catalogDirectory])); err != nil {
 		return nil, err
 	}
 	for _, directory := range repositoryDirectories {
 		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
 	}
 	return parts, err
+}
+
+// listUnrecordedManifests returns the manifests among objects that have no record, or errUnknownBase unless c has removed each.
+func (c *catalog) listUnrecordedManifests(objects []archive.Object) (manifests []archive.Object, _ error) {
+	for _, object := range objects {
+		// A load gives each such name a record.
+		if id := parseBaseName(object.Name).id; isManifestName(object.Name) && c.findRecord(id) == nil {
+			if manifests = append(manifests, object); !slices.Contains(c.removedBaseIDs, id) {
+				return nil, fmt.Errorf("%s: %w", object.Name, errUnknownBase)
+			}
+		}
+	}
+	return manifests, nil
+}
+
+// selectProvenGarbage returns those of parts and increments, which c does not need, that no other base and no hold can need either.
+//
+// c may have been built from incomplete listings, and the listing of the manifests and holds may be empty or end early. So that
+// counts only up to its last manifest, and only if it reaches the newest verified base.
+func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.Object, isLocationFull bool) (_, _ []archive.Object, _ error) {
+	if len(parts)+len(increments) == 0 {
+		return nil, nil, nil
+	}
+	listed, err := r.store.ListObjects(baseDirectory, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	if remaining, err := c.listUnrecordedManifests(listed); err != nil {
+		return nil, nil, err
+	} else if len(remaining) > 0 {
+		return nil, nil, fmt.Errorf("%s: %w", remaining[0].Name, errIncompleteListing)
+	}
+	var lastListedID, lastFinishedID string
+	for _, object := range listed {
+		if isManifestName(object.Name) {
+			lastListedID = parseBaseName(object.Name).id
+		}
+	}
+	if index := findLastIndex(c.Bases, record.isVerified); index >= 0 && lastListedID < c.Bases[index].BaseID {
+		lastListedID = ""
+	}
+	if index := findLastIndex(c.Bases, func(other record) bool { return !other.isUnfinished() }); index >= 0 {
+		lastFinishedID = c.Bases[index].BaseID
+	}
+	isOwnerGone := func(id string) bool {
+		if slices.Contains(c.failedBaseIDs, id) || lastListedID != "" && slices.Contains(c.removedBaseIDs, id) {
+			return true
+		}
+		// The parts of an unfinished base may be what keeps any later base out of a full location.
+		mayFillLocation := isLocationFull && id > lastFinishedID && (lastListedID != "" || lastFinishedID == "")
+		return (id < lastListedID || mayFillLocation) && r.isAbsent(base{id: id}.getManifestName())
+	}
+	parts, err = r.excludeHeldParts(parts, listed)
+	isGoneByOwnerID := map[string]bool{}
+	parts = slices.DeleteFunc(parts, func(part archive.Object) bool {
+		ownerID, _ := parsePartName(part.Name)
+		if _, isKnown := isGoneByOwnerID[ownerID]; !isKnown {
+			isGoneByOwnerID[ownerID] = isOwnerGone(ownerID)
+		}
+		return !isGoneByOwnerID[ownerID]
+	})
+	return parts, slices.DeleteFunc(increments, func(increment archive.Object) bool {
+		at, _ := parsePosition(increment.Name)
+		return lastListedID == "" || c.Bases[0].First.isBefore(at)
+	}), err
 }
 
 func (r repository) deleteInEpoch(ctx context.Context, c *catalog, objects []archive.Object) error {

@@ -60,8 +60,8 @@ type planInput struct {
 	isCurrent bool
 	// hasGarbage is true if the location may have objects without a record, and hasUploadFailed if the last base failed.
 	hasGarbage, hasUploadFailed bool
-	// hasWriteFailed is true if the write of an increment or an epoch has failed recently, so that the location may be full.
-	hasWriteFailed bool
+	// isLocationFull is true if the store has recently refused a write for lack of space.
+	isLocationFull bool
 	// A kind is not planned while it runs, or while it is delayed after its last step.
 	isRunning, isDelayed [stepKindCount]bool
 }
@@ -79,7 +79,7 @@ func planStep(c *catalog, input planInput) (_ step, isDue bool) {
 		case stepResolve:
 			// The earlier writer cancels its upload when it next verifies its epoch.
 			next.records = slices.DeleteFunc(slices.Clone(c.Bases), func(base record) bool {
-				return base.State != stateAbandoned || !input.hasWriteFailed && input.now.Sub(base.WriteTime).Abs() < checkInterval
+				return base.State != stateAbandoned || !input.isLocationFull && input.now.Sub(base.WriteTime).Abs() < checkInterval
 			})
 		case stepUpload:
 			// The deletion frees space, and would take the parts of a base that is not in its copy of the catalog for garbage.
@@ -125,6 +125,7 @@ func selectParent(c *catalog) (parent record) {
 //
 // The oldest kept base must be intact wherever it differs from a removed one. If those are its ancestors, they all have its parts
 // from before them, so a damage there leaves nothing that their removal could lose. The newest base is read where it is new.
+// A base that replaces a later one is read whole.
 func planRetainedReads(c *catalog, kept []record, obsoleteNames []string) map[string]position {
 	positions, isObsolete := map[string]position{}, map[string]bool{}
 	for _, name := range obsoleteNames {
@@ -139,7 +140,9 @@ func planRetainedReads(c *catalog, kept []record, obsoleteNames []string) map[st
 			delete(isObsolete, oldest.ParentID)
 			oldest = *c.findRecord(oldest.ParentID)
 		}
-		if index > 0 && slices.ContainsFunc(c.Bases, func(other record) bool { return isObsolete[other.BaseID] && !other.isLost() }) {
+		if slices.ContainsFunc(c.Bases, func(other record) bool {
+			return isObsolete[other.BaseID] && (index > 0 || other.BaseID > retained.BaseID)
+		}) {
 			oldest = record{}
 		}
 		positions[retained.BaseID] = oldest.First
@@ -150,8 +153,8 @@ func planRetainedReads(c *catalog, kept []record, obsoleteNames []string) map[st
 // planExpiry returns the records that must be read and intact for obsoleteNames to be removed, or nil if nothing is obsolete.
 //
 // Two bases are kept at least: the newest verified one, and the newest before it that is not after the start of the retention period.
-// Unusable bases between them are obsolete once the later one is that old. If a base has failed, a damaged one is obsolete at
-// once, since it may be what leaves no space.
+// Unusable bases between them are obsolete once the later one is that old. If the location is full, a damaged one is obsolete
+// at once, provided that an earlier base restores its times. kept then has that base too.
 //
 // kept also has the runs after each of the two. An unusable one postpones the removal until later bases replace it, or until a
 // base fails. The obsolete bases cannot restore a time after that run either.
@@ -173,8 +176,17 @@ func planExpiry(c *catalog, input planInput) (kept []record, obsoleteNames []str
 	}
 	for index, base := range c.Bases {
 		isBetween := oldestIndex >= 0 && index < newestIndex && base.isLost() && isExpired(kept[0])
-		if index < oldestIndex || isBetween || base.State == stateDamaged && input.hasUploadFailed {
+		var replacement []record
+		if base.State == stateDamaged && input.isLocationFull {
+			replacement = c.findReplacement(oldestIndex, index)
+		}
+		if index < oldestIndex || isBetween || replacement != nil {
 			obsoleteNames = append(obsoleteNames, base.BaseID)
+		}
+		for _, needed := range replacement {
+			if !slices.ContainsFunc(kept, func(other record) bool { return other.getName() == needed.getName() }) {
+				kept = append(kept, needed)
+			}
 		}
 	}
 	for index := 0; index < len(c.Runs)-1 && !oldestPosition.isBefore(c.Runs[index].Last); index++ {

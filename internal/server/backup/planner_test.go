@@ -15,7 +15,7 @@ func newTestCatalog(states ...recordState) *catalog {
 	for index, state := range states {
 		at := c.getLast()
 		c.addBase(record{BaseID: at.String() + "-TEST", First: at, Last: at, EndTime: 10 * int64(index+1), State: state})
-		c.addIncrement(record{First: at.getNext(), Last: at.getNext(), State: stateVerified})
+		c.addIncrement(record{First: at.getNext(), Last: at.getNext(), EndTime: 10*int64(index+1) + 1, State: stateVerified})
 	}
 	return c
 }
@@ -23,9 +23,9 @@ func newTestCatalog(states ...recordState) *catalog {
 func TestRetentionPlan(t *testing.T) {
 	const verified, damaged, unreadable, cold = stateVerified, stateDamaged, stateUnreadable, stateCold
 	for name, test := range map[string]struct {
-		states          []recordState
-		oldestTime      int64
-		hasUploadFailed bool
+		states         []recordState
+		oldestTime     int64
+		isLocationFull bool
 		// expectedBases and expectedFirstRun have the sequences of what remains.
 		expectedBases    []uint64
 		expectedFirstRun uint64
@@ -42,7 +42,7 @@ func TestRetentionPlan(t *testing.T) {
 		"the only base stays although damaged": {[]recordState{damaged}, 100, true, []uint64{1}, 1},
 	} {
 		c := newTestCatalog(test.states...)
-		_, obsoleteNames := planExpiry(c, planInput{clusterTime: test.oldestTime + 1, retention: 1, hasUploadFailed: test.hasUploadFailed})
+		_, obsoleteNames := planExpiry(c, planInput{clusterTime: test.oldestTime + 1, retention: 1, hasUploadFailed: test.isLocationFull, isLocationFull: test.isLocationFull})
 		c.removeRecords(obsoleteNames...)
 		isExpected := func(base record, sequence uint64) bool { return base.First.sequence == sequence }
 		if !slices.EqualFunc(c.Bases, test.expectedBases, isExpected) || c.Runs[0].First.sequence != test.expectedFirstRun {

@@ -68,10 +68,6 @@ type unusableError struct{ error }
 
 func (unusableError) Is(target error) bool { return target == errUnusable }
 
-func newMissingObjectError(name string) error {
-	return unusableError{fmt.Errorf("%s is missing", name)}
-}
-
 // repository is the store of one cluster's continuous backup. No object in it is ever changed.
 type repository struct{ store archive.Store }
 
@@ -140,10 +136,13 @@ func (r repository) verifyContent(name string, expected []byte) error {
 // listBases returns the manifests, oldest first. It ignores other objects, such as those that a file manager adds.
 func (r repository) listBases() ([]archive.Object, error) {
 	objects, err := r.store.ListObjects(baseDirectory, "")
-	return slices.DeleteFunc(objects, func(object archive.Object) bool {
-		_, err := parsePosition(object.Name)
-		return err != nil || !strings.HasSuffix(object.Name, baseSuffix)
-	}), err
+	return slices.DeleteFunc(objects, func(object archive.Object) bool { return !isManifestName(object.Name) }), err
+}
+
+// isManifestName takes the name of an object in baseDirectory.
+func isManifestName(name string) bool {
+	_, err := parsePosition(name)
+	return err == nil && strings.HasSuffix(name, baseSuffix)
 }
 
 // parseBaseName returns the base, without its manifest, of an object of listBases.
@@ -168,8 +167,8 @@ func (r repository) readBase(object archive.Object) (*base, error) {
 	return found, nil
 }
 
-// listIncrements returns the increments from first on, of all chains.
-func (r repository) listIncrements(first position) ([]archive.Object, error) {
+// listIncrementsOnce is listIncrements with one listing, which may be incomplete.
+func (r repository) listIncrementsOnce(first position) ([]archive.Object, error) {
 	// The name without its last digit is below that of first, and of at most nine earlier increments.
 	name := first.getIncrementName()
 	objects, err := r.store.ListObjects(incrementDirectory, name[:len(name)-1])

@@ -157,7 +157,7 @@ func (p *RestorePoint) selectPlan() error {
 		} else if err == nil {
 			err = p.verifyBase(candidate)
 		}
-		if errors.Is(err, errUnusable) {
+		if err = p.repository.confirmDamage(err); errors.Is(err, errUnusable) {
 			p.skipBase(candidate, err)
 			skipped = cmp.Or(skipped, candidate)
 			continue
@@ -235,12 +235,10 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 	}
 	for plan.completeCount = len(plan.increments); plan.completeCount > 0; plan.completeCount-- {
 		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])
-		switch {
-		case errors.Is(err, errUnusable) && !isLatest:
+		switch err = p.repository.confirmDamage(err); {
+		case errors.Is(err, errUnusable):
 			plan.tailError = err
 			continue
-		case errors.Is(err, errUnusable):
-			return plan, fmt.Errorf("%w; an earlier time may still be restored with --until", err)
 		case err != nil:
 			return plan, err
 		}
@@ -250,6 +248,9 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 			}
 			break
 		}
+	}
+	if isLatest && plan.tailError != nil {
+		return plan, fmt.Errorf("%w; the backup can be restored with --until %s", plan.tailError, formatExactTime(plan.latestTime))
 	}
 	if plan.IsSealed = isLatest && areSealed(cuts); !isLatest {
 		plan.increments = plan.increments[:plan.completeCount]
@@ -299,7 +300,7 @@ func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupI
 		read := <-results[0]
 		results = results[1:]
 		if expected = expected.getNext(); object.Name != expected.getIncrementName() {
-			read.err = newMissingObjectError(expected.getIncrementName())
+			read.err = p.repository.confirmDamage(newMissingObjectError(expected.getIncrementName()))
 		} else if read.err == nil && read.increment.ClusterId != p.ClusterID {
 			read.err = unusableError{fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)}
 		}

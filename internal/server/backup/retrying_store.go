@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -85,6 +86,14 @@ func isBucketOutage(err error) bool {
 	networkError, _ := errors.AsType[*net.OpError](err)
 	isWrongAddress := networkError != nil && networkError.Op == "dial" || isCertificateError || errors.Is(err, http.ErrSchemeMismatch)
 	return isResponse && !isConfigurationError(err) || isTransportError && !isWrongAddress
+}
+
+// isSpaceError reports whether a store has refused a write because it is full, or a quota is.
+func isSpaceError(err error) bool {
+	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
+		return response.StatusCode == http.StatusInsufficientStorage || strings.Contains(response.Code, "Quota")
+	}
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // isColdStorageError reports whether a bucket has refused a read because it has moved the object to cold storage.

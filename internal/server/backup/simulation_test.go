@@ -115,15 +115,25 @@ func (s *memoryStore) ReadObject(name string, offset, length int64, output io.Wr
 
 func (s *memoryStore) ListObjectsWithPrefix(prefix string) (objects []archive.Object, err error) {
 	err = s.call(operationList, prefix, func() error {
-		for name, content := range s.contents {
-			if strings.HasPrefix(name, prefix) {
-				objects = append(objects, archive.Object{Name: name, SizeBytes: int64(len(content))})
-			}
-		}
+		objects = s.listLockedObjects(prefix)
 		return nil
 	})
-	slices.SortFunc(objects, func(left, right archive.Object) int { return strings.Compare(left.Name, right.Name) })
+	if editListing, isIncomplete := errors.AsType[listingFault](err); isIncomplete {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return editListing(s.listLockedObjects(prefix)), nil
+	}
 	return objects, err
+}
+
+func (o *memoryObjects) listLockedObjects(prefix string) (objects []archive.Object) {
+	for name, content := range o.contents {
+		if strings.HasPrefix(name, prefix) {
+			objects = append(objects, archive.Object{Name: name, SizeBytes: int64(len(content))})
+		}
+	}
+	slices.SortFunc(objects, func(left, right archive.Object) int { return strings.Compare(left.Name, right.Name) })
+	return objects
 }
 
 func (s *memoryStore) ListObjects(directory, startAfter string) ([]archive.Object, error) {

@@ -25,8 +25,8 @@ type stepRunner struct {
 	results chan stepResult
 
 	hasGarbage bool
-	// deleteTime is when the last stepDelete started, and writeFailureTime when noteFailedWrite last noted a failure.
-	deleteTime, writeFailureTime time.Time
+	// deleteTime is when the last stepDelete started, and fullTime when the store last refused a write for lack of space.
+	deleteTime, fullTime time.Time
 	// clusterTime is the latest that an increment or a stepDelete has reported.
 	clusterTime int64
 	// currentTime is when the last increment began, on the local clock, or zero if that did not reach the present.
@@ -56,7 +56,7 @@ func (r *stepRunner) startSteps(ctx context.Context) {
 		input := planInput{
 			now: time.Now(), clusterTime: r.clusterTime, baseInterval: r.getBaseInterval(), retention: r.Retention,
 			isChainOpen: r.writer.end != nil && r.writer.isTailKnown, isCurrent: !r.currentTime.IsZero(),
-			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0, hasWriteFailed: time.Since(r.writeFailureTime) < checkInterval,
+			hasGarbage: r.hasGarbage, hasUploadFailed: r.slots[stepUpload].retryDelay > 0, isLocationFull: r.isLocationFull(),
 		}
 		for kind, slot := range r.slots {
 			input.isRunning[kind], input.isDelayed[kind] = slot.cancel != nil, input.now.Before(slot.nextTime)
@@ -75,6 +75,8 @@ func (r *stepRunner) startSteps(ctx context.Context) {
 	}
 }
 
+func (r *stepRunner) isLocationFull() bool { return time.Since(r.fullTime) < checkInterval }
+
 func (r *stepRunner) getBaseInterval() time.Duration {
 	if r.source.getBaseFormatVersion() < incrementalFormatVersion {
 		return cmp.Or(r.BaseInterval, fullBaseInterval)
@@ -88,6 +90,8 @@ func (r *stepRunner) prepareWork(ctx context.Context, next step) stepWork {
 		return r.prepareDeletion()
 	case stepUpload:
 		return r.prepareUpload()
+	case stepExpire:
+		return r.prepareExpiry(next)
 	case stepCheck:
 		checkedTime := r.currentTime
 		return r.prepareVerification(next, func() {
@@ -97,16 +101,7 @@ func (r *stepRunner) prepareWork(ctx context.Context, next step) stepWork {
 			}
 		})
 	}
-	return r.prepareVerification(next, func() {
-		// A scrub may have found damage in a kept record meanwhile.
-		isIntact := !slices.ContainsFunc(next.records, func(kept record) bool {
-			current := r.writer.catalog.findRecord(kept.getName())
-			return current == nil || !current.isUsable() && current.State != kept.State
-		})
-		if isIntact && len(next.obsoleteNames) > 0 {
-			r.removeRecords(next.obsoleteNames...)
-		}
-	})
+	return r.prepareVerification(next, func() {})
 }
 
 func (r *stepRunner) removeRecords(names ...string) {
@@ -128,8 +123,11 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 		isIntact := true
 		err := v.verifyRecords(ctx, next.records, func(verified record, damage error) {
 			report := func() { r.writer.applyVerification(verified, damage) }
-			if next.kind == stepResolve && verified.State == stateDamaged {
-				report = func() { r.removeRecords(verified.BaseID) }
+			if next.kind == stepResolve && errors.Is(damage, newMissingObjectError(base{id: verified.BaseID}.getManifestName())) {
+				report = func() {
+					r.writer.catalog.forgetBase(verified.BaseID)
+					r.writer.commitTime, r.hasGarbage = time.Time{}, true
+				}
 			}
 			isStillCold := verified.State == stateCold && slices.ContainsFunc(next.records, func(planned record) bool {
 				return planned.State == stateCold && planned.getName() == verified.getName()
@@ -166,13 +164,21 @@ func (r *stepRunner) prepareUpload() stepWork {
 			err = r.writer.newReadRepository(ctx).writeBase(ctx, r.source, written, options)
 		}
 		if err != nil {
-			return func() { r.removeRecords(written.id) }, err
+			return func() {
+				c.failedBaseIDs = append(slices.Clip(c.failedBaseIDs), written.id)
+				r.removeRecords(written.id)
+				r.noteFailedWrite(err)
+			}, err
 		}
 		return func() {
 			complete := written.newRecord()
 			complete.State, complete.VerifyTime = stateVerified, time.Now()
 			r.writer.applyVerification(complete, nil)
-			r.slots[stepCheck].nextTime, r.hasGarbage = time.Time{}, true
+			if !options.parent.isVerified() {
+				// The base has written the unusable parts again.
+				c.scheduleScrubOfLost()
+			}
+			r.slots[stepCheck].nextTime, r.hasGarbage, r.fullTime = time.Time{}, true, time.Time{}
 			r.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()), "written_bytes", complete.SizeBytes,
 				"total_bytes", SumBackupBytes(written.manifest), "archived_bytes", sumArchivedBytes(written.manifest))
 		}, nil
@@ -180,10 +186,10 @@ func (r *stepRunner) prepareUpload() stepWork {
 }
 
 func (r *stepRunner) prepareDeletion() stepWork {
-	snapshot := r.writer.catalog.clone()
+	snapshot, options := r.writer.catalog.clone(), garbageOptions{hasRetention: r.Retention > 0, isLocationFull: r.isLocationFull()}
 	r.hasGarbage, r.deleteTime = false, time.Now()
 	return func(ctx context.Context) (func(), error) {
-		deletedParts, err := r.writer.repository.deleteGarbage(ctx, snapshot, r.Retention > 0)
+		deletedParts, err := r.writer.repository.deleteGarbage(ctx, snapshot, options)
 		for _, part := range deletedParts {
 			r.writer.checks.checksByName.Delete(part.Name)
 		}
@@ -202,7 +208,10 @@ func (r *stepRunner) prepareDeletion() stepWork {
 // noteFailedWrite schedules a deletion, since the location may be full, unless err shows that another command was faster.
 func (r *stepRunner) noteFailedWrite(err error) {
 	if !errors.Is(err, fs.ErrExist) && !errors.Is(err, errCatalogReplaced) {
-		r.hasGarbage, r.writeFailureTime = r.hasGarbage || time.Since(r.deleteTime) >= checkInterval, time.Now()
+		r.hasGarbage = r.hasGarbage || time.Since(r.deleteTime) >= checkInterval
+	}
+	if isSpaceError(err) {
+		r.fullTime = time.Now()
 	}
 }
 

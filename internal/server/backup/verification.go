@@ -47,7 +47,7 @@ func (v *verifier) verifyRecords(ctx context.Context, records []record, report f
 		} else {
 			err = v.verifyRun(ctx, &verified, increments, readsContent)
 		}
-		switch {
+		switch err = v.confirmDamage(err); {
 		case err == nil && !readsContent:
 			// A read of the content may have found damage meanwhile, which a listing cannot refute.
 			continue
@@ -153,6 +153,8 @@ type pacedStore struct {
 	ctx            context.Context
 	bytesPerSecond int64
 }
+
+func (s pacedStore) getInnerStore() archive.Store { return repository{s.Store}.disableRetries().store }
 
 // ReadObject implements archive.Store.
 func (s pacedStore) ReadObject(name string, offset, length int64, output io.Writer) error {
