@@ -832,7 +832,9 @@ type RetainLogsRequest struct {
 	// Identifies the continuous backup. A request replaces the last one with the same ID.
 	ReaderId uint64 `protobuf:"fixed64,1,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// The last stored index of each shard. All entries of any other shard are kept.
-	Indexes       map[uint32]uint64 `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Indexes map[uint32]uint64 `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The absolute path of the backup's location, unless that is a bucket.
+	Directory     string `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,13 @@ func (x *RetainLogsRequest) GetIndexes() map[uint32]uint64 {
 	return nil
 }
 
+func (x *RetainLogsRequest) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
 type RetainLogsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -917,6 +926,95 @@ func (*RetainLogsResponse) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
+type FindBackupDirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RetainLogsRequest.
+	Directory     string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindBackupDirectoryRequest) Reset() {
+	*x = FindBackupDirectoryRequest{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindBackupDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindBackupDirectoryRequest) ProtoMessage() {}
+
+func (x *FindBackupDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindBackupDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*FindBackupDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FindBackupDirectoryRequest) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+type FindBackupDirectoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsKnown       bool                   `protobuf:"varint,1,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindBackupDirectoryResponse) Reset() {
+	*x = FindBackupDirectoryResponse{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindBackupDirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindBackupDirectoryResponse) ProtoMessage() {}
+
+func (x *FindBackupDirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindBackupDirectoryResponse.ProtoReflect.Descriptor instead.
+func (*FindBackupDirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FindBackupDirectoryResponse) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
 // BackupIncrement is an object of a continuous backup. It continues the previous increment of its chain.
 type BackupIncrement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -948,7 +1046,7 @@ type BackupIncrement struct {
 
 func (x *BackupIncrement) Reset() {
 	*x = BackupIncrement{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1058,7 @@ func (x *BackupIncrement) String() string {
 func (*BackupIncrement) ProtoMessage() {}
 
 func (x *BackupIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1071,7 @@ func (x *BackupIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupIncrement.ProtoReflect.Descriptor instead.
 func (*BackupIncrement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupIncrement) GetFormatVersion() uint32 {
@@ -1092,7 +1190,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	mi := &file_meridian_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1202,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	mi := &file_meridian_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1215,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupManifest) GetFormatVersion() uint32 {
@@ -1208,7 +1306,7 @@ type ShardBackup struct {
 
 func (x *ShardBackup) Reset() {
 	*x = ShardBackup{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[15]
+	mi := &file_meridian_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1318,7 @@ func (x *ShardBackup) String() string {
 func (*ShardBackup) ProtoMessage() {}
 
 func (x *ShardBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[15]
+	mi := &file_meridian_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1331,7 @@ func (x *ShardBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBackup.ProtoReflect.Descriptor instead.
 func (*ShardBackup) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardBackup) GetCut() *ShardCut {
@@ -1274,7 +1372,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[16]
+	mi := &file_meridian_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1384,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[16]
+	mi := &file_meridian_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1397,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupFile) GetPath() string {
@@ -1375,7 +1473,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[17]
+	mi := &file_meridian_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1485,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[17]
+	mi := &file_meridian_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1498,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupPart) GetName() string {
@@ -1483,14 +1581,19 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"4\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb3\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd1\x01\n" +
 	"\x11RetainLogsRequest\x12\x1b\n" +
 	"\treader_id\x18\x01 \x01(\x06R\breaderId\x12E\n" +
-	"\aindexes\x18\x02 \x03(\v2+.meridian.v1.RetainLogsRequest.IndexesEntryR\aindexes\x1a:\n" +
+	"\aindexes\x18\x02 \x03(\v2+.meridian.v1.RetainLogsRequest.IndexesEntryR\aindexes\x12\x1c\n" +
+	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
-	"\x12RetainLogsResponse\"\xe7\x03\n" +
+	"\x12RetainLogsResponse\":\n" +
+	"\x1aFindBackupDirectoryRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\"8\n" +
+	"\x1bFindBackupDirectoryResponse\x12\x19\n" +
+	"\bis_known\x18\x01 \x01(\bR\aisKnown\"\xe7\x03\n" +
 	"\x0fBackupIncrement\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1548,14 +1651,15 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x0fBACKUP_STEP_CUT\x10\x02\x12\x16\n" +
 	"\x12BACKUP_STEP_RESUME\x10\x03\x12\x18\n" +
 	"\x14BACKUP_STEP_TRANSFER\x10\x04\x12\x19\n" +
-	"\x15BACKUP_STEP_KEEPALIVE\x10\x052\xf9\x02\n" +
+	"\x15BACKUP_STEP_KEEPALIVE\x10\x052\xe3\x03\n" +
 	"\aBackups\x12G\n" +
 	"\vBackUpShard\x12\x1a.meridian.v1.BackupRequest\x1a\x18.meridian.v1.BackupReply(\x010\x01\x12J\n" +
 	"\tSealShard\x12\x1d.meridian.v1.SealShardRequest\x1a\x1e.meridian.v1.SealShardResponse\x12K\n" +
 	"\x0eGetLogPosition\x12\".meridian.v1.GetLogPositionRequest\x1a\x15.meridian.v1.ShardCut\x12=\n" +
 	"\aReadLog\x12\x1b.meridian.v1.ReadLogRequest\x1a\x15.meridian.v1.ShardLog\x12M\n" +
 	"\n" +
-	"RetainLogs\x12\x1e.meridian.v1.RetainLogsRequest\x1a\x1f.meridian.v1.RetainLogsResponseB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"RetainLogs\x12\x1e.meridian.v1.RetainLogsRequest\x1a\x1f.meridian.v1.RetainLogsResponse\x12h\n" +
+	"\x13FindBackupDirectory\x12'.meridian.v1.FindBackupDirectoryRequest\x1a(.meridian.v1.FindBackupDirectoryResponseB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_backup_proto_rawDescOnce sync.Once
@@ -1570,60 +1674,64 @@ func file_meridian_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_meridian_v1_backup_proto_goTypes = []any{
-	(BackupStep)(0),               // 0: meridian.v1.BackupStep
-	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
-	(*BackupReply)(nil),           // 2: meridian.v1.BackupReply
-	(*ShardCut)(nil),              // 3: meridian.v1.ShardCut
-	(*ChannelCounts)(nil),         // 4: meridian.v1.ChannelCounts
-	(*SealShardRequest)(nil),      // 5: meridian.v1.SealShardRequest
-	(*SealShardResponse)(nil),     // 6: meridian.v1.SealShardResponse
-	(*GetLogPositionRequest)(nil), // 7: meridian.v1.GetLogPositionRequest
-	(*ReadLogRequest)(nil),        // 8: meridian.v1.ReadLogRequest
-	(*ShardLog)(nil),              // 9: meridian.v1.ShardLog
-	(*EntryDigest)(nil),           // 10: meridian.v1.EntryDigest
-	(*LogEntry)(nil),              // 11: meridian.v1.LogEntry
-	(*RetainLogsRequest)(nil),     // 12: meridian.v1.RetainLogsRequest
-	(*RetainLogsResponse)(nil),    // 13: meridian.v1.RetainLogsResponse
-	(*BackupIncrement)(nil),       // 14: meridian.v1.BackupIncrement
-	(*BackupManifest)(nil),        // 15: meridian.v1.BackupManifest
-	(*ShardBackup)(nil),           // 16: meridian.v1.ShardBackup
-	(*BackupFile)(nil),            // 17: meridian.v1.BackupFile
-	(*BackupPart)(nil),            // 18: meridian.v1.BackupPart
-	nil,                           // 19: meridian.v1.RetainLogsRequest.IndexesEntry
-	(*CredentialList)(nil),        // 20: meridian.v1.CredentialList
-	(*Credential)(nil),            // 21: meridian.v1.Credential
+	(BackupStep)(0),                     // 0: meridian.v1.BackupStep
+	(*BackupRequest)(nil),               // 1: meridian.v1.BackupRequest
+	(*BackupReply)(nil),                 // 2: meridian.v1.BackupReply
+	(*ShardCut)(nil),                    // 3: meridian.v1.ShardCut
+	(*ChannelCounts)(nil),               // 4: meridian.v1.ChannelCounts
+	(*SealShardRequest)(nil),            // 5: meridian.v1.SealShardRequest
+	(*SealShardResponse)(nil),           // 6: meridian.v1.SealShardResponse
+	(*GetLogPositionRequest)(nil),       // 7: meridian.v1.GetLogPositionRequest
+	(*ReadLogRequest)(nil),              // 8: meridian.v1.ReadLogRequest
+	(*ShardLog)(nil),                    // 9: meridian.v1.ShardLog
+	(*EntryDigest)(nil),                 // 10: meridian.v1.EntryDigest
+	(*LogEntry)(nil),                    // 11: meridian.v1.LogEntry
+	(*RetainLogsRequest)(nil),           // 12: meridian.v1.RetainLogsRequest
+	(*RetainLogsResponse)(nil),          // 13: meridian.v1.RetainLogsResponse
+	(*FindBackupDirectoryRequest)(nil),  // 14: meridian.v1.FindBackupDirectoryRequest
+	(*FindBackupDirectoryResponse)(nil), // 15: meridian.v1.FindBackupDirectoryResponse
+	(*BackupIncrement)(nil),             // 16: meridian.v1.BackupIncrement
+	(*BackupManifest)(nil),              // 17: meridian.v1.BackupManifest
+	(*ShardBackup)(nil),                 // 18: meridian.v1.ShardBackup
+	(*BackupFile)(nil),                  // 19: meridian.v1.BackupFile
+	(*BackupPart)(nil),                  // 20: meridian.v1.BackupPart
+	nil,                                 // 21: meridian.v1.RetainLogsRequest.IndexesEntry
+	(*CredentialList)(nil),              // 22: meridian.v1.CredentialList
+	(*Credential)(nil),                  // 23: meridian.v1.Credential
 }
 var file_meridian_v1_backup_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.BackupRequest.step:type_name -> meridian.v1.BackupStep
 	3,  // 1: meridian.v1.BackupReply.cut:type_name -> meridian.v1.ShardCut
-	17, // 2: meridian.v1.BackupReply.files:type_name -> meridian.v1.BackupFile
+	19, // 2: meridian.v1.BackupReply.files:type_name -> meridian.v1.BackupFile
 	4,  // 3: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
 	10, // 4: meridian.v1.ReadLogRequest.expected_entry:type_name -> meridian.v1.EntryDigest
 	11, // 5: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
 	10, // 6: meridian.v1.ShardLog.last_entry:type_name -> meridian.v1.EntryDigest
-	19, // 7: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
+	21, // 7: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
 	9,  // 8: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
 	3,  // 9: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
-	20, // 10: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
-	16, // 11: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
-	21, // 12: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
+	22, // 10: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
+	18, // 11: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
+	23, // 12: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
 	3,  // 13: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
-	17, // 14: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
-	18, // 15: meridian.v1.BackupFile.parts:type_name -> meridian.v1.BackupPart
+	19, // 14: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
+	20, // 15: meridian.v1.BackupFile.parts:type_name -> meridian.v1.BackupPart
 	1,  // 16: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
 	5,  // 17: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
 	7,  // 18: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
 	8,  // 19: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
 	12, // 20: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
-	2,  // 21: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
-	6,  // 22: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
-	3,  // 23: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
-	9,  // 24: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
-	13, // 25: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
+	14, // 21: meridian.v1.Backups.FindBackupDirectory:input_type -> meridian.v1.FindBackupDirectoryRequest
+	2,  // 22: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
+	6,  // 23: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
+	3,  // 24: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
+	9,  // 25: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
+	13, // 26: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
+	15, // 27: meridian.v1.Backups.FindBackupDirectory:output_type -> meridian.v1.FindBackupDirectoryResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1641,7 +1749,7 @@ func file_meridian_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_backup_proto_rawDesc), len(file_meridian_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backups_BackUpShard_FullMethodName    = "/meridian.v1.Backups/BackUpShard"
-	Backups_SealShard_FullMethodName      = "/meridian.v1.Backups/SealShard"
-	Backups_GetLogPosition_FullMethodName = "/meridian.v1.Backups/GetLogPosition"
-	Backups_ReadLog_FullMethodName        = "/meridian.v1.Backups/ReadLog"
-	Backups_RetainLogs_FullMethodName     = "/meridian.v1.Backups/RetainLogs"
+	Backups_BackUpShard_FullMethodName         = "/meridian.v1.Backups/BackUpShard"
+	Backups_SealShard_FullMethodName           = "/meridian.v1.Backups/SealShard"
+	Backups_GetLogPosition_FullMethodName      = "/meridian.v1.Backups/GetLogPosition"
+	Backups_ReadLog_FullMethodName             = "/meridian.v1.Backups/ReadLog"
+	Backups_RetainLogs_FullMethodName          = "/meridian.v1.Backups/RetainLogs"
+	Backups_FindBackupDirectory_FullMethodName = "/meridian.v1.Backups/FindBackupDirectory"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -45,6 +46,8 @@ type BackupsClient interface {
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ShardLog, error)
 	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
 	RetainLogs(ctx context.Context, in *RetainLogsRequest, opts ...grpc.CallOption) (*RetainLogsResponse, error)
+	// FindBackupDirectory says whether a call of RetainLogs has ever named a directory to this node, which may be any.
+	FindBackupDirectory(ctx context.Context, in *FindBackupDirectoryRequest, opts ...grpc.CallOption) (*FindBackupDirectoryResponse, error)
 }
 
 type backupsClient struct {
@@ -108,6 +111,16 @@ func (c *backupsClient) RetainLogs(ctx context.Context, in *RetainLogsRequest, o
 	return out, nil
 }
 
+func (c *backupsClient) FindBackupDirectory(ctx context.Context, in *FindBackupDirectoryRequest, opts ...grpc.CallOption) (*FindBackupDirectoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindBackupDirectoryResponse)
+	err := c.cc.Invoke(ctx, Backups_FindBackupDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -127,6 +140,8 @@ type BackupsServer interface {
 	ReadLog(context.Context, *ReadLogRequest) (*ShardLog, error)
 	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
 	RetainLogs(context.Context, *RetainLogsRequest) (*RetainLogsResponse, error)
+	// FindBackupDirectory says whether a call of RetainLogs has ever named a directory to this node, which may be any.
+	FindBackupDirectory(context.Context, *FindBackupDirectoryRequest) (*FindBackupDirectoryResponse, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -151,6 +166,9 @@ func (UnimplementedBackupsServer) ReadLog(context.Context, *ReadLogRequest) (*Sh
 }
 func (UnimplementedBackupsServer) RetainLogs(context.Context, *RetainLogsRequest) (*RetainLogsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetainLogs not implemented")
+}
+func (UnimplementedBackupsServer) FindBackupDirectory(context.Context, *FindBackupDirectoryRequest) (*FindBackupDirectoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindBackupDirectory not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -252,6 +270,24 @@ func _Backups_RetainLogs_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_FindBackupDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindBackupDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).FindBackupDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_FindBackupDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).FindBackupDirectory(ctx, req.(*FindBackupDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -274,6 +310,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetainLogs",
 			Handler:    _Backups_RetainLogs_Handler,
+		},
+		{
+			MethodName: "FindBackupDirectory",
+			Handler:    _Backups_FindBackupDirectory_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

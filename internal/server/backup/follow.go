@@ -90,12 +90,13 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	reader := &logReader{cluster: NewCluster(credentials)}
 	defer reader.cluster.Close()
 	defer reader.notifications.Wait()
-	if !archive.IsBucketURL(options.Location) {
-		if _, err := prepareOutputDirectory(options.Location, repositoryDirectories...); err != nil {
-			return err
-		}
+	isBucket := archive.IsBucketURL(options.Location)
+	var store archive.Store
+	if isBucket {
+		store, err = archive.OpenStore(workContext, options.Location)
+	} else {
+		err = verifyOutputDirectory(options.Location, repositoryDirectories...)
 	}
-	store, err := archive.OpenStore(workContext, options.Location)
 	if err != nil {
 		return err
 	}
@@ -103,8 +104,8 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if reader.view, err = reader.cluster.findShards(ctx); err != nil {
 		return err
 	}
-	if !archive.IsBucketURL(options.Location) {
-		if store, err = markLocation(store, options.Location); err != nil {
+	if !isBucket {
+		if store, err = openDirectoryLocation(ctx, options.Location, reader); err != nil {
 			return err
 		}
 	}
@@ -129,10 +130,14 @@ func IsContinuous(location string) bool {
 
 // run stores increments until one that began after the end of ctx is verified, or until workContext ends.
 func (f *follower) run(ctx, workContext context.Context) error {
+	hasWarned := false
 	err := retryAttempt(ctx, func() error {
 		err := f.writer.load(workContext, false)
 		if err != nil && !isBucketOutage(err) && !errors.Is(err, errIncompleteListing) {
 			return permanentError{err}
+		} else if err != nil && !hasWarned {
+			f.Logger.Warn("the location is unavailable, or its address is wrong; retrying", "error", err, "timeout", retryTimeout)
+			hasWarned = true
 		}
 		return err
 	})

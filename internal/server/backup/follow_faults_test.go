@@ -36,7 +36,7 @@ func (c *testCluster) revokeCredential(name string) {
 	c.run("credential", "revoke", fmt.Sprint(credentials[slices.IndexFunc(credentials, func(listed *meridianv1.Credential) bool { return listed.Name == name })].Id))
 }
 
-func TestFollowerWaitsForAnUnmountedLocationAndReplacesItAtItsStart(t *testing.T) {
+func TestFollowerNeverWritesToTheMountPointOfItsLocation(t *testing.T) {
 	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "continuous")
 	follower := old.startFollower(location)
 	old.waitUntilRestorable(location)
@@ -50,7 +50,17 @@ func TestFollowerWaitsForAnUnmountedLocationAndReplacesItAtItsStart(t *testing.T
 	follower.stop()
 	restoreLocation(t, location).assertBalance(1, 77)
 
+	// The location may be the mount point, or a directory of the share.
+	old.restartNodes()
 	requireNoError(t, errors.Join(os.RemoveAll(location), os.Mkdir(location, 0o700)))
+	for _, exists := range []bool{true, false} {
+		assertCommandFails(t, "mount its share", "backup", "--follow", location, "--cluster-dir", old.Directory())
+		if err := os.Remove(location); (err == nil) != exists {
+			t.Fatalf("the removal of the location returned %v, expected an empty directory: %t", err, exists)
+		}
+	}
+
+	requireNoError(t, os.MkdirAll(filepath.Join(location, "catalog"), 0o700))
 	follower = old.startFollower(location)
 	old.waitUntilRestorable(location)
 	follower.stop()

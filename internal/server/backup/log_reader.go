@@ -58,6 +58,8 @@ func startNextLog(shard uint32, previous *meridianv1.ShardLog) *meridianv1.Shard
 // logReader makes increments from the logs of a cluster.
 type logReader struct {
 	cluster *Cluster
+	// directory is that of RetainLogsRequest.
+	directory string
 	// view loses the leader of a shard when a call to it fails.
 	view *clusterView
 	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
@@ -355,7 +357,7 @@ func (r *logReader) notify(ctx context.Context, call func(context.Context)) {
 
 // retainLogs asks every node to keep the entries after end, and the last one before it, whose digest the next call names.
 func (r *logReader) retainLogs(ctx context.Context, readerID uint64, end chainEnd) {
-	request := &meridianv1.RetainLogsRequest{ReaderId: readerID, Indexes: map[uint32]uint64{}}
+	request := &meridianv1.RetainLogsRequest{ReaderId: readerID, Directory: r.directory, Indexes: map[uint32]uint64{}}
 	for shard, log := range end {
 		if request.Indexes[shard] = log.LastIndex; log.LastEntry != nil {
 			request.Indexes[shard] = log.LastEntry.Index - 1

@@ -86,5 +86,10 @@ func (s *Service) RetainLogs(_ context.Context, request *meridianv1.RetainLogsRe
 		indexes[replica.GroupID(shard)] = index
 	}
 	s.Host.RetainEntries(request.ReaderId, indexes)
+	if request.Directory != "" {
+		if err := s.recordDirectory(request.Directory); err != nil {
+			return nil, status.Errorf(codes.Internal, "record the backup's directory: %v", err)
+		}
+	}
 	return &meridianv1.RetainLogsResponse{}, nil
 }

@@ -2,32 +2,76 @@ package backup
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
-// mountedLocation is the store of a directory after markLocation. Without any of repositoryDirectories, that is the mount point
+// mountedLocation is the store of a directory from openDirectoryLocation. Without any of repositoryDirectories, that is the mount point
 // of an unmounted share: each call then fails as in an outage. See journal/bugs/unmounted-backup-share.md.
 type mountedLocation struct {
 	archive.Store
 	path string
 }
 
-// markLocation takes the directory at path, whose store is directory, for the location.
-func markLocation(directory archive.Store, path string) (archive.Store, error) {
-	if err := os.Mkdir(filepath.Join(path, catalogDirectory), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		// A location that has objects may be full or read-only for a while.
-		if (mountedLocation{directory, path}).verifyMount() != nil {
+// openDirectoryLocation takes the directory at path for the location, unless that looks like an unmounted share. It sets reader.directory.
+func openDirectoryLocation(ctx context.Context, path string, reader *logReader) (archive.Store, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	location := mountedLocation{path: path}
+	// A protobuf string must be UTF-8.
+	reader.directory = strings.ToValidUTF8(absolutePath, "\uFFFD")
+	if location.verifyMount() != nil {
+		if err := verifyDirectoryIsNew(ctx, reader.view.nodes, reader.directory); err != nil {
 			return nil, err
 		}
 	}
-	return mountedLocation{directory, path}, nil
+	if err := location.prepareDirectories(); err != nil {
+		return nil, err
+	}
+	location.Store, err = archive.OpenStore(ctx, path)
+	return location, err
+}
+
+// prepareDirectories closes a location without objects to other users, and opens a setgid one to its group.
+func (m mountedLocation) prepareDirectories() error {
+	if !IsContinuous(m.path) {
+		if _, err := prepareOutputDirectory(m.path, repositoryDirectories...); err != nil {
+			return err
+		}
+	}
+	// A location that has objects may be full or read-only for a while.
+	if err := os.Mkdir(filepath.Join(m.path, catalogDirectory), 0o700); err != nil && m.verifyMount() != nil {
+		return err
+	}
+	info, err := os.Stat(m.path)
+	if err != nil || info.Mode()&fs.ModeSetgid == 0 {
+		return err
+	}
+	// The objects are readable by anyone who can enter their directory.
+	for _, name := range append([]string{"."}, repositoryDirectories...) {
+		path := filepath.Join(m.path, name)
+		_ = os.Mkdir(path, 0o700)
+		if info, err = os.Stat(path); err == nil && info.Mode()&0o050 != 0o050 {
+			err = setModeDurably(path, info.Mode()|0o050|fs.ModeSetgid)
+		}
+		if err != nil {
+			return fmt.Errorf("let the group of the setgid directory %s read the backup: %w", m.path, err)
+		}
+	}
+	return nil
+}
+
+func describeNewLocation(path string) string {
+	return fmt.Sprintf("to start a new backup there, create the directory %s", filepath.Join(path, catalogDirectory))
 }
 
 // verifyMount returns no error that wraps fs.ErrNotExist, which would describe an object.
@@ -37,7 +81,7 @@ func (m mountedLocation) verifyMount() (err error) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s is not the backup's location: mount its share; to start a new backup there, restart the command: %s", m.path, err.Error())
+	return fmt.Errorf("%s is not the backup's location: mount its share; %s: %s", m.path, describeNewLocation(m.path), err.Error())
 }
 
 // runMounted also checks afterwards, since the share may have gone before call.

@@ -14,11 +14,18 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
+func verifyOutputDirectory(path string, allowedNames ...string) error {
+	if err := directories.RequireEmpty(path, allowedNames...); err != nil {
+		return fmt.Errorf("backup directory: %w", err)
+	}
+	return nil
+}
+
 // prepareOutputDirectory creates or checks the empty directory of a backup, and closes it to other users. isShared
 // is true if it has the setgid bit, its own or its parent's, with which the operator has chosen a group for the backup.
 func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool, err error) {
-	if err := directories.RequireEmpty(path, allowedNames...); err != nil {
-		return false, fmt.Errorf("backup directory: %w", err)
+	if err := verifyOutputDirectory(path, allowedNames...); err != nil {
+		return false, err
 	}
 	if err := wal.CreateDirectory(vfs.Default, path); err != nil {
 		return false, err

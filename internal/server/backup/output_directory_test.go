@@ -44,3 +44,18 @@ func TestBackupInSetgidDirectoryIsReadableByItsGroupOnly(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestContinuousBackupInSetgidDirectoryIsReadableByItsGroup(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	location := filepath.Join(createVolumeRoot(t, 0o750|fs.ModeSetgid), "continuous")
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	follower.stop()
+	requireNoError(t, filepath.Walk(location, func(path string, info fs.FileInfo, err error) error {
+		requireNoError(t, err)
+		if mode := info.Mode().Perm(); info.IsDir() && mode != 0o750 || mode&0o040 == 0 {
+			t.Errorf("%s has mode %v, expected that the group can read it, and no other user enter it", path, mode)
+		}
+		return nil
+	}))
+}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -64,10 +63,11 @@ var configurationStatusCodes = []int{
 	http.StatusMethodNotAllowed, http.StatusNotImplemented,
 }
 
-// transientErrorCodes come with status 400, but report a request that stalled, was truncated or damaged in transit, or was throttled.
+// transientErrorCodes come with status 400, but report a request that stalled, was truncated or damaged in transit, or was throttled,
+// or whose temporary credentials have expired since they were read.
 var transientErrorCodes = []string{
 	"RequestTimeout", "RequestError", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch",
-	"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+	"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "ExpiredToken", "ExpiredTokenException",
 }
 
 // isConfigurationError reports whether a store has refused a call because of the location or its permissions, and not because of an outage.
@@ -78,13 +78,12 @@ func isConfigurationError(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported)
 }
 
-// isBucketOutage reports whether a call has reached a bucket, and has failed without being refused. A wrong address is not that.
+// isBucketOutage reports whether a call of a bucket has failed without being refused. A server that restarts refuses connections.
 func isBucketOutage(err error) bool {
 	_, isResponse := errors.AsType[minio.ErrorResponse](err)
 	_, isTransportError := errors.AsType[*url.Error](err)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	networkError, _ := errors.AsType[*net.OpError](err)
-	isWrongAddress := networkError != nil && networkError.Op == "dial" || isCertificateError || errors.Is(err, http.ErrSchemeMismatch)
+	isWrongAddress := isCertificateError || errors.Is(err, http.ErrSchemeMismatch)
 	return isResponse && !isConfigurationError(err) || isTransportError && !isWrongAddress
 }
 

@@ -24,8 +24,9 @@ type Service struct {
 	ListServers func() map[command.ShardID]*shardserver.Server
 	Host        *replica.Host
 	// FS has the files of the replicas.
-	FS     vfs.FS
-	NodeID platform.NodeID
+	FS            vfs.FS
+	DataDirectory string
+	NodeID        platform.NodeID
 
 	exportMutex sync.Mutex
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -24,6 +25,8 @@ import (
 )
 
 var errColdStorage = minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
+
+var errConnectionRefused = &url.Error{Op: "Get", Err: &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}}
 
 // settleTime is enough for a command to complete its first base.
 const settleTime = 10 * time.Second
@@ -324,7 +327,10 @@ func TestSuccessMeansRestorableUnderRandomFaults(t *testing.T) {
 
 func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
 	// The client replaces an EOF by an error of its own.
-	for _, outage := range []error{minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, &url.Error{Op: "Get", Err: errors.New("connection closed")}} {
+	for _, outage := range []error{
+		minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, &url.Error{Op: "Get", Err: errors.New("connection closed")},
+		minio.ErrorResponse{StatusCode: http.StatusBadRequest, Code: "ExpiredToken"}, errConnectionRefused,
+	} {
 		runSimulation(t, func(s *simulation) {
 			running := s.startCommand(failCalls(operationList, outage, ""))
 			time.Sleep(settleTime)
@@ -336,10 +342,21 @@ func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
 }
 
 func TestCommandReportsAWrongBucketAddressAtOnce(t *testing.T) {
-	runSimulation(t, func(s *simulation) {
-		refusal, startTime := &url.Error{Op: "Get", Err: &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}}, time.Now()
-		if err := s.startCommand(failCalls(operationList, refusal, "")).wait(); err == nil || time.Since(startTime) > 0 {
-			s.Errorf("the command returned %v after %v, expected an error at once", err, time.Since(startTime))
-		}
-	})
+	for refusal, maxDuration := range map[error]time.Duration{errConnectionRefused: retryTimeout + retryInterval, &url.Error{Op: "Get", Err: http.ErrSchemeMismatch}: 0} {
+		runSimulation(t, func(s *simulation) {
+			var log strings.Builder
+			ctx, interrupt := context.WithCancel(s.Context())
+			s.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			run := func(ctx context.Context) error {
+				return newFollower(s.options, s.cluster, s.cluster.ClusterIdentity, s.newClient(failCalls(operationList, refusal, ""))).run(ctx, ctx)
+			}
+			if interrupt(); run(ctx) == nil || maxDuration > 0 && !strings.Contains(log.String(), "connection refused") {
+				s.Errorf("%v: the log of the first attempt is %q, expected the error", refusal, log.String())
+			}
+			startTime := time.Now()
+			if err := run(s.Context()); err == nil || time.Since(startTime) > maxDuration {
+				s.Errorf("%v: the command returned %v after %v, expected an error within %v", refusal, err, time.Since(startTime), maxDuration)
+			}
+		})
+	}
 }

@@ -19,8 +19,8 @@ type gatedBackups struct {
 func newGatedBackups(core *Core) gatedBackups {
 	isCurrent := func() bool { return core.Agent().GetFreshness() == topology.FreshnessCurrent }
 	return gatedBackups{
-		service: &backup.Service{ListServers: core.Servers, Host: core.Host(), FS: core.options.FS, NodeID: core.options.NodeID}, agent: core.Agent(),
-		grants: &logGrants{getStatus: core.Host().Status, isCurrent: isCurrent},
+		service: &backup.Service{ListServers: core.Servers, Host: core.Host(), FS: core.options.FS, DataDirectory: core.options.Directory, NodeID: core.options.NodeID},
+		agent:   core.Agent(), grants: &logGrants{getStatus: core.Host().Status, isCurrent: isCurrent},
 	}
 }
 
@@ -54,6 +54,13 @@ func (b gatedBackups) GetLogPosition(ctx context.Context, request *meridianv1.Ge
 		return nil, err
 	}
 	return b.service.GetLogPosition(ctx, request)
+}
+
+func (b gatedBackups) FindBackupDirectory(ctx context.Context, request *meridianv1.FindBackupDirectoryRequest) (*meridianv1.FindBackupDirectoryResponse, error) {
+	if err := checkRevocations(ctx, b.agent); err != nil {
+		return nil, err
+	}
+	return b.service.FindBackupDirectory(ctx, request)
 }
 
 func (b gatedBackups) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
