@@ -17,12 +17,12 @@ which is what its own write with a lost reply looks like. It stored the mount po
 | A deletion takes only the manifests whose records this catalog has removed. Any other ends it before the first object, and causes a new load | A volume that changes between a check and a write, or whose newest version has the same number and size |
 | A directory without any of the location's subdirectories is an outage | Nothing is written into the mount point or reported as stored, and the nodes keep their logs, so the share's chain continues |
 
-The third changes what an emptied directory means, since a command cannot tell it from a mount point: it now waits, and starts a new backup only at its next start. An emptied bucket is still replaced at once.
+The third changes what an emptied directory means, since a command cannot tell it from a mount point: it now waits. An emptied bucket is still replaced at once.
 
-A command that starts while the share is unmounted still takes the mount point for a new location. Once the share is mounted it loads that catalog and deletes nothing, but the times in between are only in the hidden directory.
+[backup-started-on-unmounted-share.md](backup-started-on-unmounted-share.md) covers a command that starts while the share is unmounted, and [backup-trusted-absence.md](backup-trusted-absence.md) a bucket's false answers.
 `backup` without `--follow`, and `export`, delete nothing at their destination.
 
 ## Tests
 
 `TestBasesSurviveAnotherVolumeAtTheLocation` and `TestCatalogDeletesNoBaseThatItHasNeverListed` fail without the first two changes.
-`TestFollowerWaitsForAnUnmountedLocationAndReplacesItAtItsStart` replaces the test that expected a running command to fill an emptied directory.
+`TestFollowerNeverWritesToTheMountPointOfItsLocation` replaces the test that expected a running command to fill an emptied directory.

@@ -10,7 +10,7 @@ quota, and a restore that waited 30 s for each manifest that it did not need. Ev
   version is listed afterwards, because the name of a deleted version can be created again. Its name has the cluster's IDs, so a location is identified without a read.
 - A command that starts takes the next **epoch**, and the earlier writer becomes a standby. A writer verifies its epoch before each increment. A base and a chain are recorded before their first object.
 - `planStep` is a pure function from the catalog to the next upload, verification or deletion.
-- Deletion is mark and sweep: the retention removes records, and a sweep deletes the objects without one. It lists before it verifies the epoch. It needs no write, so it also frees a full location.
+- Deletion is mark and sweep: the retention removes records, and a sweep deletes the objects without one. It lists before it verifies the epoch. It needs no write, so it also frees a full location. [backup-deletions.md](backup-deletions.md) has the evidence that each deletion needs.
 - Each object is read back. The scrub reads it again each time that its age has doubled, from 30 s to once a day.
 - An object is unreadable if its reads fail for 30 s while a fresh object can be written and read. That control replaces the guess from other old objects, and also shows whether conditional writes work.
 

@@ -53,7 +53,7 @@ so small a file gains nothing. Without an archive a day adds 8,600 segments, so 
 ## What went wrong
 
 - The fetch took one path for each digest, to avoid two writers on one file. After a restore the halves of an earlier split have equal *copies*, so the status reported nothing left while placeholders remained, and a test that then
-  deleted the location lost history. It now compares inodes, and reports 0 only after two passes that find none.
+  deleted the location lost history. It now compares inodes. [backup-deletions.md](backup-deletions.md) says when it reports 0.
 - A replica first copied the placeholder's encoding, without the hole, and expanded it afterwards. The fetch could have taken that for a placeholder. That was found by reading, before it happened.
 - A node checks at its first start that it can read the location. It gave up after 1 s, so an outage of 2 s ended all three nodes. It now tries for 30 s.
 - The first test of `backup verify` joined shards of two clusters, and passed the audit: each shard had minted its own money. It needs a payment across them.

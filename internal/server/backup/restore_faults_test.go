@@ -155,3 +155,18 @@ func TestVerificationListsTheIncrementsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestErrorOfADamagedLastIncrementNamesARestorableTime(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.requireNoError(s.runCommand(settleTime).stop())
+		names := s.listNames("increments/")
+		s.editObjects(changeLastByte, names[len(names)-2:]...)
+		_, err := s.readPoint(LatestTime, nil)
+		_, recommended, _ := strings.Cut(fmt.Sprint(err), "--until ")
+		untilTime, parseError := time.Parse(time.RFC3339Nano, recommended)
+		if parseError != nil || time.Since(untilTime) > 3*incrementInterval {
+			s.Fatalf("the error is %v, expected the time of the last intact increment", err)
+		}
+		s.assertRestorable(untilTime.UnixNano())
+	})
+}

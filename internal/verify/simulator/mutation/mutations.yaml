@@ -680,6 +680,21 @@
   file: internal/storage/deferred/fetch.go
   original: "actual != source.SHA256"
   mutated: "actual == \"\""
+- name: fetch-skips-symbolic-links
+  test: TestPlaceholdersBehindSymbolicLinksAreFoundAtTheStart
+  file: internal/storage/deferred/fetch.go
+  original: "info, err := os.Stat(path)"
+  mutated: "info, err := os.Lstat(path)"
+- name: fetch-ends-during-a-move
+  test: TestListingDuringAMoveDoesNotEndTheFetch
+  file: internal/storage/deferred/tracking.go
+  original: "t.copyCount+t.moveCount == 0"
+  mutated: "t.copyCount == 0"
+- name: new-placeholder-does-not-wake-the-fetch
+  test: TestNoRemainingBytesMeanNoPlaceholderUnderRandomFaults
+  file: internal/storage/deferred/tracking.go
+  original: "defer f.tracker.notePlaceholder()"
+  mutated: ""
 - name: checkpoint-omits-digest
   expected_violation: "reports digest"
   target: ledger
