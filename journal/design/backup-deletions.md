@@ -16,11 +16,10 @@ No object of a location is ever replaced: every write is conditional. Each delet
 | The record of an unusable base between those two | The same | The newest is older than `--retain`. The earlier one has been read whole, and `verifyRemovable` passes |
 | The record of a damaged base inside `--retain` | The same, `findReplacement` | The store has refused a write for lack of space. An earlier base of the chain, and the runs up to the damaged one's cut, have just been read whole. `verifyRemovable` passes |
 | | `verifyRemovable` | The base is still unusable in a new read, and no earlier base needs one of its parts as a copy |
-| The record of an abandoned base | `stepResolve` | Its manifest is neither listed nor readable. That permits no deletion: a manifest that appears later is recorded again |
+| The record of an abandoned base | `stepResolve` | Its manifest is neither listed nor readable, and a later base is complete or the location is full. A manifest that appears later is recorded again |
 | A manifest | `deleteGarbage` | This command has removed its record by one of the first three rows, or has failed to complete it. Any other manifest without a record stops all deletions |
-| A part of a base that this command failed to complete | `selectProvenGarbage` | The same. No other base or hold can have it |
+| A part of a failed base | `selectProvenGarbage` | The catalog names the base as failed: its own writer gave it up, or the newest version had it as unfinished and the location is full |
 | Any other part | `excludeSharedParts`, `selectProvenGarbage` | The manifests that may refer to it have been read, and so have the holds. A listing made after the deletion of the manifests reaches the newest verified base. Unless this command has removed the owner, that listing has passed the owner's name, and a read does not find its manifest |
-| A part of an unknown owner after the last complete base | `selectProvenGarbage` | As above, but the store has refused a write for lack of space, instead of the listing having passed the name |
 | An increment | `selectProvenGarbage` | It precedes the catalog's first run, and is not after the oldest base, of a listing as above |
 | An old version of the catalog | `writeCatalog`, `isGarbage` | Three later versions were created, and the last is listed. The catalog can be rebuilt |
 | A version of the catalog in another cluster's location | `writeCatalog` | This command has just created it, and the listing names the other cluster |
@@ -48,14 +47,15 @@ A hold is deleted only by the operator.
 | Not built | Why |
 |---|---|
 | Delete only a prefix of the bases | It is the simplest safe rule, but a full location whose newest base is damaged would never get another |
-| Store the removed IDs in the catalog, and delete only their parts | Parts that an earlier release, a lost catalog or a paused writer left would stay for good |
+| Store all removed IDs in the catalog, and delete only their parts | Parts that an earlier release, a lost catalog or a paused writer left would stay for good |
+| In a full location, delete the parts of any unknown owner after the last complete base | It was built first. 5 of 1,200 seeds lost held parts, when the catalog and the listing were hidden together |
 | Prove that a manifest is absent by creating its name | A full location refuses the write, and a restore would take the object for a damaged base |
 | Keep a descriptor of each placeholder, instead of listing | A day of history has 8,600 segments |
 
 ## Limits
 
 - A store that reports a full disk with another error gets no early deletion. The backup then stops advancing until the operator frees space.
-- Parts can still be lost to a store that is full, and at the same time hides all three versions of the catalog and every manifest from both reads and listings. That looks exactly like a first base that was killed.
+- A base whose writer died between its manifest and the next catalog is lost if the store is full, and hides that manifest from both reads and listings. That looks exactly like a base that was killed earlier.
 - A listing that omits a hold, but has a later manifest, releases the held parts.
 - A mount point that itself holds a backup of the cluster counts as another volume, on which the command continues.
 

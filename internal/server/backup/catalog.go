@@ -123,17 +123,18 @@ type catalog struct {
 	// Bases and Runs are in the order of their names. A run does not continue beyond the position of a base.
 	Bases []record `json:"bases"`
 	Runs  []record `json:"runs"`
+	// FailedBaseIDs has the bases that were given up before their completion, since the last complete one. No other base or hold has their parts.
+	FailedBaseIDs []string `json:"failed_base_ids,omitempty"`
 
 	// stored is the listing of the version that this catalog was read from or last written to, or the zero value.
 	stored archive.Object
 	// removedBaseIDs has the bases whose records were removed since the load. No other manifest is garbage.
-	// failedBaseIDs has those whose upload by this command has failed, and whose parts therefore no other base or hold has.
-	removedBaseIDs, failedBaseIDs []string
+	removedBaseIDs []string
 }
 
 func (c *catalog) clone() *catalog {
 	cloned := *c
-	cloned.Bases, cloned.Runs = slices.Clone(c.Bases), slices.Clone(c.Runs)
+	cloned.Bases, cloned.Runs, cloned.FailedBaseIDs = slices.Clone(c.Bases), slices.Clone(c.Runs), slices.Clone(c.FailedBaseIDs)
 	return &cloned
 }
 
@@ -221,6 +222,19 @@ func (c *catalog) removeRecords(names ...string) {
 // forgetBase removes the record of a base whose manifest was not found. If there is one after all, the next load records it.
 func (c *catalog) forgetBase(id string) {
 	c.Bases = slices.DeleteFunc(c.Bases, func(other record) bool { return other.BaseID == id })
+}
+
+// resolveAbandoned follows a check that has found no manifest of an abandoned base. That may be a false answer, so the record stays
+// until a later base is complete, or until the location needs the space.
+func (c *catalog) resolveAbandoned(id string, isLocationFull bool) (isRemoved bool) {
+	if index := findLastIndex(c.Bases, record.isVerified); isLocationFull {
+		c.FailedBaseIDs = append(c.FailedBaseIDs, id)
+	} else if current := c.findRecord(id); current != nil && (index < 0 || c.Bases[index].BaseID < id) {
+		current.WriteTime = time.Now()
+		return false
+	}
+	c.forgetBase(id)
+	return true
 }
 
 // applyVerification stores verified, the result of a verification of an earlier copy of a record. It reports whether the state has changed.

@@ -82,7 +82,10 @@ func (r repository) readNewestCatalog(cluster ClusterIdentity) (*catalog, error)
 	newest := objects[len(objects)-1]
 	for _, object := range slices.Backward(objects[max(0, len(objects)-retainedCatalogCount):]) {
 		if found, err := r.readCatalog(object); err == nil {
-			found.stored = newest
+			if found.stored = newest; object != newest {
+				// A later version may have had them as complete.
+				found.Bases = slices.DeleteFunc(found.Bases, record.isUnfinished)
+			}
 			return found, nil
 		} else if !errors.Is(err, errUnusable) && !isColdStorageError(err) {
 			return nil, err
@@ -185,6 +188,7 @@ func (r repository) addListedBases(c *catalog, manifests []archive.Object) {
 			added.WriteTime, added.ParentID = time.Unix(0, read.manifest.CompleteTime), read.manifest.ParentBaseId
 		}
 		c.addBase(added)
+		c.FailedBaseIDs = slices.DeleteFunc(c.FailedBaseIDs, func(id string) bool { return id == found.id })
 	}
 	for index, recorded := range c.Bases {
 		if !isListed[recorded.BaseID] && recorded.isVerified() {

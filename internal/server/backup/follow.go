@@ -283,7 +283,7 @@ func (f *follower) finish(ctx context.Context, startTime time.Time) error {
 	err := retryAttempt(ctx, func() error { return f.verifyLastIncrement(ctx) })
 	// The next writer rebuilds what a failure leaves out.
 	if f.writer.repository.verifyEpoch(f.writer.catalog) == nil && f.writer.commit() == nil {
-		_, _ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, garbageOptions{})
+		_, _ = f.writer.repository.deleteGarbage(ctx, f.writer.catalog, false)
 	}
 	if err == nil {
 		f.source.recordBackup(ctx, startTime)

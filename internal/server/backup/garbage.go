@@ -14,22 +14,17 @@ import (
 // errUnknownBase reports a manifest that a catalog has never listed. That catalog may be of another volume, and is loaded again.
 var errUnknownBase = errors.New("the location has a base that the catalog does not know")
 
-type garbageOptions struct {
-	// Increments are listed only with hasRetention.
-	hasRetention   bool
-	isLocationFull bool
-}
-
 // deleteGarbage deletes the objects that no record of c needs, as far as selectProvenGarbage allows, and returns the parts among them.
+// Increments are listed only with hasRetention.
 //
 // It lists the objects before it verifies the epoch of c: a later writer stores its own epoch before any object, so none of its
 // objects is deleted. That writer may still have a base that c has not, and take it as a parent. But it reads the parent's
 // manifest after it has stored its epoch, and the epoch is verified again between the deletions of the manifests and of the parts.
 // So either it finds no parent, or the parts stay.
-func (r repository) deleteGarbage(ctx context.Context, c *catalog, options garbageOptions) (deletedParts []archive.Object, err error) {
+func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (deletedParts []archive.Object, err error) {
 	garbage := map[string][]archive.Object{}
 	for _, directory := range repositoryDirectories {
-		if directory == incrementDirectory && !options.hasRetention {
+		if directory == incrementDirectory && !hasRetention {
 			continue
 		}
 		objects, err := r.store.ListObjects(directory, "")
@@ -46,7 +41,7 @@ func (r repository) deleteGarbage(ctx context.Context, c *catalog, options garba
 	if err := r.deleteInEpoch(ctx, c, garbage[baseDirectory]); err != nil {
 		return nil, err
 	}
-	parts, increments, err := r.selectProvenGarbage(c, parts, garbage[incrementDirectory], options.isLocationFull)
+	parts, increments, err := r.selectProvenGarbage(c, parts, garbage[incrementDirectory])
 	if err := r.deleteInEpoch(ctx, c, slices.Concat(increments, parts, garbage[catalogDirectory])); err != nil {
 		return nil, err
 	}
@@ -73,7 +68,7 @@ func (c *catalog) listUnrecordedManifests(objects []archive.Object) (manifests [
 //
 // c may have been built from incomplete listings, and the listing of the manifests and holds may be empty or end early. So that
 // counts only up to its last manifest, and only if it reaches the newest verified base.
-func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.Object, isLocationFull bool) (_, _ []archive.Object, _ error) {
+func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.Object) (_, _ []archive.Object, _ error) {
 	if len(parts)+len(increments) == 0 {
 		return nil, nil, nil
 	}
@@ -86,7 +81,7 @@ func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.
 	} else if len(remaining) > 0 {
 		return nil, nil, fmt.Errorf("%s: %w", remaining[0].Name, errIncompleteListing)
 	}
-	var lastListedID, lastFinishedID string
+	var lastListedID string
 	for _, object := range listed {
 		if isManifestName(object.Name) {
 			lastListedID = parseBaseName(object.Name).id
@@ -95,16 +90,9 @@ func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.
 	if index := findLastIndex(c.Bases, record.isVerified); index >= 0 && lastListedID < c.Bases[index].BaseID {
 		lastListedID = ""
 	}
-	if index := findLastIndex(c.Bases, func(other record) bool { return !other.isUnfinished() }); index >= 0 {
-		lastFinishedID = c.Bases[index].BaseID
-	}
 	isOwnerGone := func(id string) bool {
-		if slices.Contains(c.failedBaseIDs, id) || lastListedID != "" && slices.Contains(c.removedBaseIDs, id) {
-			return true
-		}
-		// The parts of an unfinished base may be what keeps any later base out of a full location.
-		mayFillLocation := isLocationFull && id > lastFinishedID && (lastListedID != "" || lastFinishedID == "")
-		return (id < lastListedID || mayFillLocation) && r.isAbsent(base{id: id}.getManifestName())
+		return slices.Contains(c.FailedBaseIDs, id) || lastListedID != "" && slices.Contains(c.removedBaseIDs, id) ||
+			id < lastListedID && r.isAbsent(base{id: id}.getManifestName())
 	}
 	parts, err = r.excludeHeldParts(parts, listed)
 	isGoneByOwnerID := map[string]bool{}

@@ -142,7 +142,7 @@ func TestRetentionKeepsThePartsOfABaseWhoseManifestItCannotRead(t *testing.T) {
 		runHistorySimulation(t, func(s *simulation) {
 			s.options.BaseInterval, s.options.Retention = settleTime, 2*settleTime
 			s.requireNoError(s.runCommand(time.Minute).stop())
-			_, err := repository{s.newClient(failCalls(operationRead, readError, "bases/"))}.deleteGarbage(s.Context(), s.readCatalog(), garbageOptions{hasRetention: true})
+			_, err := repository{s.newClient(failCalls(operationRead, readError, "bases/"))}.deleteGarbage(s.Context(), s.readCatalog(), true)
 			s.requireNoError(err)
 			s.assertVerifiedBasesAreIntact()
 		})
@@ -177,7 +177,7 @@ func TestDelayedDeletionSparesTheParentOfALaterWriter(t *testing.T) {
 					<-resumed
 				}
 				return nil
-			})}.deleteGarbage(s.Context(), stale, garbageOptions{hasRetention: true})
+			})}.deleteGarbage(s.Context(), stale, true)
 			results <- err
 		}()
 		time.Sleep(incrementInterval)

@@ -69,7 +69,7 @@ func TestCatalogDeletesNoBaseThatItHasNeverListed(t *testing.T) {
 		c, err := r.loadCatalog(ClusterIdentity{})
 		s.requireNoError(err)
 		c.Bases = nil
-		if _, err := r.deleteGarbage(s.Context(), c, garbageOptions{hasRetention: true}); err == nil || len(expected) == 0 || !slices.Equal(s.listNames("base"), expected) {
+		if _, err := r.deleteGarbage(s.Context(), c, true); err == nil || len(expected) == 0 || !slices.Equal(s.listNames("base"), expected) {
 			s.Fatalf("deleteGarbage returned %v and left %v, expected an error and %v", err, s.listNames("base"), expected)
 		}
 	})
@@ -82,7 +82,7 @@ func TestReplacedCatalogDeletesNoManifest(t *testing.T) {
 		stale.removeRecords(stale.Bases[0].BaseID)
 		s.requireNoError(s.runCommand(settleTime).stop())
 		expected := s.listNames("base")
-		if _, err := (repository{s.memoryStore}).deleteGarbage(s.Context(), stale, garbageOptions{hasRetention: true}); !errors.Is(err, errCatalogReplaced) || !slices.Equal(s.listNames("base"), expected) {
+		if _, err := (repository{s.memoryStore}).deleteGarbage(s.Context(), stale, true); !errors.Is(err, errCatalogReplaced) || !slices.Equal(s.listNames("base"), expected) {
 			s.Fatalf("deleteGarbage returned %v and left %v, expected errCatalogReplaced and %v", err, s.listNames("base"), expected)
 		}
 	})

@@ -125,8 +125,9 @@ func (r *stepRunner) prepareVerification(next step, onIntact func()) stepWork {
 			report := func() { r.writer.applyVerification(verified, damage) }
 			if next.kind == stepResolve && errors.Is(damage, newMissingObjectError(base{id: verified.BaseID}.getManifestName())) {
 				report = func() {
-					r.writer.catalog.forgetBase(verified.BaseID)
-					r.writer.commitTime, r.hasGarbage = time.Time{}, true
+					if r.writer.catalog.resolveAbandoned(verified.BaseID, r.isLocationFull()) {
+						r.writer.commitTime, r.hasGarbage = time.Time{}, true
+					}
 				}
 			}
 			isStillCold := verified.State == stateCold && slices.ContainsFunc(next.records, func(planned record) bool {
@@ -165,7 +166,7 @@ func (r *stepRunner) prepareUpload() stepWork {
 		}
 		if err != nil {
 			return func() {
-				c.failedBaseIDs = append(slices.Clip(c.failedBaseIDs), written.id)
+				c.FailedBaseIDs = append(c.FailedBaseIDs, written.id)
 				r.removeRecords(written.id)
 				r.noteFailedWrite(err)
 			}, err
@@ -174,6 +175,7 @@ func (r *stepRunner) prepareUpload() stepWork {
 			complete := written.newRecord()
 			complete.State, complete.VerifyTime = stateVerified, time.Now()
 			r.writer.applyVerification(complete, nil)
+			c.FailedBaseIDs = slices.DeleteFunc(c.FailedBaseIDs, func(id string) bool { return id < written.id })
 			if !options.parent.isVerified() {
 				// The base has written the unusable parts again.
 				c.scheduleScrubOfLost()
@@ -186,10 +188,10 @@ func (r *stepRunner) prepareUpload() stepWork {
 }
 
 func (r *stepRunner) prepareDeletion() stepWork {
-	snapshot, options := r.writer.catalog.clone(), garbageOptions{hasRetention: r.Retention > 0, isLocationFull: r.isLocationFull()}
+	snapshot := r.writer.catalog.clone()
 	r.hasGarbage, r.deleteTime = false, time.Now()
 	return func(ctx context.Context) (func(), error) {
-		deletedParts, err := r.writer.repository.deleteGarbage(ctx, snapshot, options)
+		deletedParts, err := r.writer.repository.deleteGarbage(ctx, snapshot, r.Retention > 0)
 		for _, part := range deletedParts {
 			r.writer.checks.checksByName.Delete(part.Name)
 		}
@@ -247,5 +249,5 @@ func (r *stepRunner) stopSteps() {
 	for slices.ContainsFunc(r.slots[:], func(slot stepSlot) bool { return slot.cancel != nil }) {
 		r.finishStep(<-r.results)
 	}
-	r.hasGarbage, r.currentTime, r.slots[stepCheck].nextTime = true, time.Time{}, time.Time{}
+	r.hasGarbage, r.currentTime, r.fullTime, r.slots[stepCheck].nextTime = true, time.Time{}, time.Time{}, time.Time{}
 }
