@@ -142,9 +142,12 @@ func TestRetentionKeepsThePartsOfABaseWhoseManifestItCannotRead(t *testing.T) {
 		runHistorySimulation(t, func(s *simulation) {
 			s.options.BaseInterval, s.options.Retention = settleTime, 2*settleTime
 			s.requireNoError(s.runCommand(time.Minute).stop())
-			_, err := repository{s.newClient(failCalls(operationRead, readError, "bases/"))}.deleteGarbage(s.Context(), s.readCatalog(), true)
-			s.requireNoError(err)
-			s.assertVerifiedBasesAreIntact()
+			// In the second case, a read shows that the manifests of the expired bases are gone.
+			for _, prefixes := range [][]string{{"bases/"}, s.listNames("bases/")} {
+				_, err := repository{s.newClient(failCalls(operationRead, readError, prefixes...))}.deleteGarbage(s.Context(), s.readCatalog(), true)
+				s.requireNoError(err)
+				s.assertVerifiedBasesAreIntact()
+			}
 		})
 	}
 }
