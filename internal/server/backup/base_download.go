@@ -269,14 +269,19 @@ func (d *baseDownload) readFile(ctx context.Context, file *meridianv1.BackupFile
 	return nil
 }
 
-// newDeferredFS returns the file system of a replay, which has placeholders for the files at location and in the archive.
-func (p *RestorePoint) newDeferredFS(ctx context.Context, options DownloadOptions) vfs.FS {
-	return deferred.NewFS(ctx, vfs.Default, func(location string) (deferred.ObjectReader, error) {
+// errDeferredRead ends a replay that cannot read a deferred file.
+var errDeferredRead = errors.New("the replay could not read old history")
+
+// newDeferredFS returns the file system of a replay, which has placeholders for the files at location and in the archive. cancel ends ctx.
+func (p *RestorePoint) newDeferredFS(ctx context.Context, cancel context.CancelCauseFunc, options DownloadOptions) vfs.FS {
+	files := deferred.NewFS(ctx, vfs.Default, func(location string) (deferred.ObjectReader, error) {
 		if location == p.location {
 			return p.repository.store, nil
 		}
 		return options.Archive, nil
 	})
+	files.OnUnavailable = func(err error) { cancel(fmt.Errorf("%w: %w", errDeferredRead, err)) }
+	return files
 }
 
 // describeExportedFiles lists the files below directory for a manifest. It replaces each placeholder by its encoding, which a

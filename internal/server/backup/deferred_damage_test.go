@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -73,4 +74,38 @@ func TestDamagedDeferredSegmentIsNoDamageOfAReplica(t *testing.T) {
 	restored.waitForDeferredHistory(false)
 	restored.assertHistoryLength(recordCount)
 	assertNoDamage()
+}
+
+func TestReplayTakesAnEarlierBaseIfItReadsADamagedDeferredFile(t *testing.T) {
+	const recordCount = 400
+	old, location := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{smallSegmentsOption}}), t.TempDir()
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	repeated := old.addHistory(recordCount).request.GetAction()
+	// A split writes a run, without which no segment is deferred.
+	old.run("split", "--shard", "1")
+	follower.stop()
+	old.takeBase(location)
+	follower = old.startFollower(location)
+	old.waitUntilRestorable(location)
+	loggedID := old.addHistory(1).request.GetAction().RequestId
+	follower.stop()
+	requireNoError(t, errors.Join(old.Stop(), backup.DiscardRequestLookup(old.ctx, location, loggedID)))
+	// The last action becomes a repeat of the first, whose record the replay then reads.
+	_, err := backup.ReplaceRequestID(old.ctx, location, loggedID, repeated.RequestId)
+	requireNoError(t, err)
+	for _, part := range old.listObjects(location, "base-parts") {
+		content, err := os.ReadFile(filepath.Join(location, part.Name))
+		if index := bytes.Index(content, repeated.GetTransaction().Metadata[:24]); index >= 0 {
+			content[index] ^= 1
+			err = os.WriteFile(filepath.Join(location, part.Name), content, 0o600)
+		}
+		requireNoError(t, err)
+	}
+	directory := filepath.Join(t.TempDir(), "replayed")
+	output, err := runCommand(t, "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir(), "--output", directory, "--download-history=64KiB")
+	if err != nil || !strings.Contains(output, "could not read old history") || !strings.Contains(output, "skipped a base") {
+		t.Fatalf("the restore returned %v, expected warnings of the read and of a skipped base: %s", err, output)
+	}
+	restoreCluster(t, directory).assertBalance(historyAccount, recordCount)
 }

@@ -79,7 +79,7 @@ func verifyDirectoryIsNew(ctx context.Context, nodes []node, directory string) e
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("%s has no backup, and %w; %s", directory, err, describeNewLocation(directory))
+		return fmt.Errorf("%s has no backup, and %w; to start a new backup there, create the directory %s", directory, err, filepath.Join(directory, catalogDirectory))
 	}
 	return nil
 }

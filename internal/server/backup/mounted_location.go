@@ -13,11 +13,20 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
-// mountedLocation is the store of a directory from openDirectoryLocation. Without any of repositoryDirectories, that is the mount point
+// mountedLocation is the store of a directory. Without any of repositoryDirectories, that is the mount point
 // of an unmounted share: each call then fails as in an outage. See journal/bugs/unmounted-backup-share.md.
 type mountedLocation struct {
 	archive.Store
 	path string
+}
+
+// openLocation returns the store of an existing continuous backup.
+func openLocation(ctx context.Context, location string) (archive.Store, error) {
+	store, err := archive.OpenStore(ctx, location)
+	if err != nil || archive.IsBucketURL(location) || !IsContinuous(location) {
+		return store, err
+	}
+	return mountedLocation{store, location}, nil
 }
 
 // openDirectoryLocation takes the directory at path for the location, unless that looks like an unmounted share. It sets reader.directory.
@@ -70,10 +79,6 @@ func (m mountedLocation) prepareDirectories() error {
 	return nil
 }
 
-func describeNewLocation(path string) string {
-	return fmt.Sprintf("to start a new backup there, create the directory %s", filepath.Join(path, catalogDirectory))
-}
-
 // verifyMount returns no error that wraps fs.ErrNotExist, which would describe an object.
 func (m mountedLocation) verifyMount() (err error) {
 	for _, directory := range repositoryDirectories {
@@ -81,7 +86,7 @@ func (m mountedLocation) verifyMount() (err error) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s is not the backup's location: mount its share; %s: %s", m.path, describeNewLocation(m.path), err.Error())
+	return fmt.Errorf("%s is not the backup's location: mount its share: %s", m.path, err.Error())
 }
 
 // runMounted also checks afterwards, since the share may have gone before call.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
@@ -85,5 +86,23 @@ func TestReplacedCatalogDeletesNoManifest(t *testing.T) {
 		if _, err := (repository{s.memoryStore}).deleteGarbage(s.Context(), stale, true); !errors.Is(err, errCatalogReplaced) || !slices.Equal(s.listNames("base"), expected) {
 			s.Fatalf("deleteGarbage returned %v and left %v, expected errCatalogReplaced and %v", err, s.listNames("base"), expected)
 		}
+	})
+}
+
+func TestRestoreWaitsForAnUnmountedLocation(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.requireNoError(s.runCommand(settleTime).stop())
+		location := filepath.Join(s.TempDir(), "location")
+		for name, content := range s.contents {
+			s.requireNoError(errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(location, name)), 0o700), os.WriteFile(filepath.Join(location, name), content, 0o600)))
+		}
+		point, err := FindRestorePoint(s.Context(), location, LatestTime)
+		s.requireNoError(errors.Join(err, os.Rename(location, location+"-detached"), os.Mkdir(location, 0o700)))
+		results := make(chan error, 1)
+		go func() {
+			results <- point.readIncrements(func(*meridianv1.BackupIncrement, bool) (bool, error) { return false, nil })
+		}()
+		time.Sleep(retryTimeout / 2)
+		s.requireNoError(errors.Join(os.Remove(location), os.Rename(location+"-detached", location), <-results))
 	})
 }

@@ -75,11 +75,23 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	if err != nil {
 		return nil, err
 	}
+	replayed, err := p.runReplay(ctx, options, replayDirectoryName, isShared)
+	if !errors.Is(err, errDeferredRead) {
+		return replayed, err
+	}
+	// A download tells damage from an outage, and takes another copy or an earlier base.
+	p.Warnings, options.HistoryBytes = append(p.Warnings, fmt.Errorf("%w; the restore has started again, with a download of all history", err)), 0
+	// The rows of the first attempt may still be locked under their path.
+	return p.runReplay(ctx, options, replayDirectoryName+"-again", isShared)
+}
+
+// runReplay runs the shards in the subdirectory workName of the output.
+func (p *RestorePoint) runReplay(ctx context.Context, options ReplayOptions, workName string, isShared bool) (_ *Backup, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	system := platform.NewSystem(cancel)
 	r := newReplay(ctx, system, options, int64(len(p.base.manifest.Shards)))
-	r.options.FS = p.newDeferredFS(ctx, options.DownloadOptions)
+	r.directory, r.options.FS = filepath.Join(options.Directory, workName), p.newDeferredFS(ctx, cancel, options.DownloadOptions)
 	r.deferred = deferredLogs{point: p, maxPendingBytes: cmp.Or(options.maxPendingBytes, defaultMaxPendingBytes), nextIndexes: map[uint32]int{}}
 	var manifest *meridianv1.BackupManifest
 	if err = p.downloadBase(ctx, r.directory, options.DownloadOptions); err == nil {
@@ -116,7 +128,7 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
-	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
+	r := &replay{ctx: ctx, shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
 	r.archiveStore = options.Archive
 	r.options = shardserver.Options{
 		Runtime: system, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),

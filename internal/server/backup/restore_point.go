@@ -76,7 +76,7 @@ func OpenRestoreStore(ctx context.Context, location string) (archive.Store, erro
 
 // FindRestorePoint selects the base and the increments for untilTime, in Unix nanoseconds, in the continuous backup at location.
 func FindRestorePoint(ctx context.Context, location string, untilTime int64) (*RestorePoint, error) {
-	store, err := archive.OpenStore(ctx, location)
+	store, err := openLocation(ctx, location)
 	if err != nil {
 		return nil, err
 	}

@@ -167,7 +167,7 @@ func (s pacedStore) ReadObject(name string, offset, length int64, output io.Writ
 // VerifyLocation reads every object of the continuous backup at location, and writes nothing. It passes each unusable base
 // or run of increments to reportDamage. restorableTime is that of the last cut, or 0 if an object that its restore needs is unusable.
 func VerifyLocation(ctx context.Context, location string, reportDamage func(error)) (verifiedBytes, restorableTime int64, _ error) {
-	store, err := archive.OpenStore(ctx, location)
+	store, err := openLocation(ctx, location)
 	if err != nil {
 		return 0, 0, err
 	}

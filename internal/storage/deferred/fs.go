@@ -25,6 +25,9 @@ const (
 // FS shows each placeholder as its file. A read that fails at the source returns diskio.ErrSourceUnavailable.
 type FS struct {
 	vfs.FS
+	// OnUnavailable, if it is set before the first read, receives the cause of each such error, which the history would otherwise repeat without end.
+	OnUnavailable func(error)
+
 	ctx       context.Context
 	openStore func(location string) (ObjectReader, error)
 	// storesByLocation has ObjectReader values.
@@ -93,6 +96,9 @@ func (f *FS) readSource(source *Source, buffer []byte, offset int64, verify func
 		if monotonic.Sleep(f.ctx, retryInterval) != nil {
 			return fmt.Errorf("read from %s: %w", source.Location, context.Cause(f.ctx))
 		} else if time.Now().After(deadline) {
+			if f.OnUnavailable != nil {
+				f.OnUnavailable(err)
+			}
 			return fmt.Errorf("%w: %s: %s", diskio.ErrSourceUnavailable, source.Location, err.Error())
 		}
 	}
