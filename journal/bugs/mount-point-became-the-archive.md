@@ -47,3 +47,5 @@ An operator who creates the file in a mount point has declared that disk redunda
 `TestMountPointNeverBecomesARedundantArchive` runs the three cases on real processes, then mounts a confirmed share and checks every kind of answer after the deletions. All three fail with the binary of 57a4dd7e.
 Its first version counted the files of segment 0, and took a replica that was replaying its log for one that had deleted it.
 `TestObjectOfAnUnconfirmedDirectoryIsReadableButNotDurable` covers the share that goes during a step.
+
+An independent tester (a model) had two scripts for it: a share that is unmounted at the formation, with a real bind mount, and one that goes after the flag was added. Both pass, also when they are adapted to confirm the real share, so that deletions are possible.

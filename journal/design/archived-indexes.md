@@ -89,5 +89,5 @@ Real clusters of 3ff4562 and 6d71639 with dropped segments were upgraded, the fi
 
 ## Open
 
-- A damaged archived run that no replica can replace is reported, and its queries fail. The segments hold all that is needed to write it again, but no command does that.
+- A damaged archived run that no replica can replace was only reported. It is now [rebuilt from the segments](index-repair.md), unless its catalog is lost.
 - Only the archive can tell that a new item or account has no older records. During an outage a page ends at the local history, but a provenance fails.
