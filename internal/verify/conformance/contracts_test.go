@@ -70,6 +70,16 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 	}
 	compareSteps("a missing item", 1, 0)
 	c.checkCourierWithoutDeadline(t, d, escrow)
+	// 20,000 units would need more operations than a transaction has.
+	for quantity, expectedCount := range map[int64]int{50: 4, 20_000: 2} {
+		craft := client.Craft{Outputs: []client.Stack{{Type: 1, Quantity: 50}, {Type: smallStackType, Quantity: quantity}}}
+		jobID := commit(contract.NewJobStart(c.newAccount(), contract.Escrow{Account: escrow.Account, ContractType: contractType}, craft, time.Time{}))[0]
+		compareSteps("a job with an output above max_stack", jobID, 2)
+		built := d.runCommand(message{Name: "build_contract_steps", Account: escrow.Account, IDs: []uint64{jobID}}).Requests
+		if count := len(decodeProto[meridianv1.Request](built["delivery"]).GetAction().GetTransaction().GetOperations()) - 1; count != expectedCount {
+			t.Errorf("the delivery of 50 and %d units mints %d stacks, expected %d", quantity, count, expectedCount)
+		}
+	}
 
 	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}
 	ids := commit(client.NewLoot(issuer, makeStack(1, 2, ""), makeStack(3, 4, "")).MintMoney(issuer.Account, 1, 2).MintMoney(taker.Account, 1, 3), nil)
