@@ -47,7 +47,7 @@ func TestCatalogCommandPublishesEachVersionOnce(t *testing.T) {
 	r.expectOutput("error: no catalog", "catalog show")
 	r.expectOutput("Dry run", "catalog publish --dry-run "+exampleCatalogPath)
 	r.expectOutput("error: .*PERMISSION_DENIED", "catalog publish "+exampleCatalogPath+" --credentials "+r.cluster.CredentialPath("service"))
-	r.expectOutput("Version 1, with 3 rules for item types, 2 for currencies and 0 for markets, is enforced", "catalog publish --note build-412 "+exampleCatalogPath)
+	r.expectOutput("Version 1, with 5 rules for item types, 2 for currencies and 2 for markets, is enforced", "catalog publish --note build-412 "+exampleCatalogPath)
 	r.expectCatalogOnEveryShard()
 	r.expectOutput(`".enforce_catalog".*".publish_catalog".*"build-412".*operator: "operator"`, "inspect history 18446744073709551615")
 

@@ -22,9 +22,9 @@ type instance struct {
 	miner, buyer client.Party
 	// pendingCount counts the actions and tasks without a result.
 	pendingCount int
-	// isAwaitingSale keeps this example running until its notification. A real game waits for none.
-	isAwaitingSale bool
-	err            error
+	// isSaleDue keeps this example running until hasSeenSale, which a notification or a gap sets. A real game waits for neither.
+	isSaleDue, hasSeenSale bool
+	err                    error
 }
 
 func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts bool, output io.Writer) error {
@@ -39,7 +39,7 @@ func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts 
 		return err
 	}
 	game.startMining()
-	game.startMarketSale()
+	game.startMarketSale(ctx)
 	game.startCombat()
 	if hasSharedAccounts {
 		game.startRepair()
@@ -49,7 +49,7 @@ func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts 
 	}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for game.err == nil && (game.pendingCount > 0 || game.isAwaitingSale) {
+	for game.err == nil && (game.pendingCount > 0 || game.isSaleDue && !game.hasSeenSale) {
 		game.callbacks.RunCallbacks()
 		ledger.Flush() // One write for the whole tick. Nothing in the tick blocks.
 		<-ticker.C

@@ -1,11 +1,19 @@
 package main
 
 import (
+	"errors"
+	"io"
+	"os"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -26,6 +34,45 @@ func TestGameRunsEachJobOnEachRun(t *testing.T) {
 			if count := strings.Count(output.String(), text); count != expectedCount {
 				t.Errorf("output %q has %q %d times, expected %d", output.String(), text, count, expectedCount)
 			}
+		}
+	}
+}
+
+func callAs(t *testing.T, cluster *localcluster.Cluster, role string, request *meridianv1.Request) *meridianv1.Response {
+	ledger, err := dialLedger(t.Context(), cluster.CredentialPath(role), client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ledger.Close()
+	response, err := ledger.Call(t.Context(), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response
+}
+
+func TestGameRunsWithTheExampleCatalogAndTheOrdersOfOthers(t *testing.T) {
+	cluster, trader := clustertest.Start(t, localcluster.Options{}), client.Party{Account: 7}
+	content, err := os.ReadFile("../catalog/catalog.json")
+	catalog := &meridianv1.Catalog{}
+	if err = errors.Join(err, protojson.Unmarshal(content, catalog)); err != nil {
+		t.Fatal(err)
+	}
+	callAs(t, cluster, "operator", client.NewPublishCatalog(catalog, ""))
+	stock := client.NewLoot(trader, client.Stack{Type: oreType, Quantity: listedQuantity}).MintMoney(trader.Account, currency, 1000)
+	oreID := callAs(t, cluster, "service", stock.Request()).Action.CreatedItemIds[0]
+	// The bid fills the miner's order at once, and the ask takes the buyer from it.
+	for _, order := range []*meridianv1.PlaceOrder{
+		{Commodity: oreType, Side: meridianv1.Side_SIDE_BUY, Price: listedPrice + 1, Quantity: listedQuantity},
+		{Commodity: oreType, Side: meridianv1.Side_SIDE_SELL, Price: listedPrice - 1, Quantity: listedQuantity, ItemId: oreID},
+	} {
+		callAs(t, cluster, "service", client.NewPlaceOrder(trader, order))
+		ended := make(chan error, 1)
+		go func() {
+			ended <- runGame(t.Context(), cluster.CredentialPath("instance"), cluster.CredentialPath("service"), io.Discard)
+		}()
+		if err := gatewaytest.Receive(t, ended); err != nil {
+			t.Fatalf("beside the order {%v}: %v", order, err)
 		}
 	}
 }

@@ -14,19 +14,33 @@ const (
 )
 
 // startMarketSale has the miner list ore, which the buyer then buys. The miner learns of that from a notification.
-func (g *instance) startMarketSale() {
+func (g *instance) startMarketSale(ctx context.Context) {
 	g.submitAction(client.NewLoot(g.miner, client.Stack{Type: oreType, Quantity: listedQuantity}).Request(), func(loot *meridianv1.ActionResult) {
 		listing := &meridianv1.PlaceOrder{
 			Commodity: oreType, Side: meridianv1.Side_SIDE_SELL, Price: listedPrice, Quantity: listedQuantity,
 			ItemId: loot.CreatedItemIds[0], Metadata: []byte("station 4"),
 		}
-		g.submitAction(client.NewPlaceOrder(g.miner, listing), func(*meridianv1.ActionResult) {
-			g.isAwaitingSale = true
+		g.submitAction(client.NewPlaceOrder(g.miner, listing), func(listed *meridianv1.ActionResult) {
 			purchase := &meridianv1.PlaceOrder{Commodity: oreType, Side: meridianv1.Side_SIDE_BUY, Price: listedPrice, Quantity: listedQuantity, ImmediateOrCancel: true}
 			g.submitAction(client.NewPlaceOrder(g.buyer, purchase), func(result *meridianv1.ActionResult) {
 				fmt.Fprintf(g.output, "bought %d units for %d\n", result.Order.FilledQuantity, result.Order.FilledValue)
+				g.awaitSale(ctx, listed.Order)
 			})
 		})
+	})
+}
+
+// awaitSale keeps the example running if a notification of the order is due. The book may have the orders of others, so the
+// listing may have sold at once, or the buyer may have bought elsewhere.
+func (g *instance) awaitSale(ctx context.Context, listed *meridianv1.OrderResult) {
+	g.startTask(ctx, func(ctx context.Context) (string, error) {
+		response, err := g.ledger.Call(ctx, client.NewRead(&meridianv1.BookQuery{Commodity: oreType, Account: minerAccount, OrderIds: []uint64{listed.OrderId}}))
+		var openQuantity int64
+		for _, order := range response.GetRead().GetBook().GetOrders() {
+			openQuantity += order.RemainingQuantity
+		}
+		g.callbacks.Post(func() { g.isSaleDue = openQuantity < listed.RestingQuantity })
+		return fmt.Sprintf("order %d has %d of %d units left", listed.OrderId, openQuantity, listedQuantity), err
 	})
 }
 
@@ -36,7 +50,7 @@ func (g *instance) showNotification(notification *meridianv1.Notification) {
 		if message := describeEffect(effect); message != "" {
 			fmt.Fprintln(g.output, "notification:", message)
 		}
-		g.isAwaitingSale = g.isAwaitingSale && effect.Type != meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED
+		g.hasSeenSale = g.hasSeenSale || effect.Type == meridianv1.EffectType_EFFECT_TYPE_FILL_REPORTED
 	}
 }
 
@@ -76,7 +90,7 @@ func (g *instance) reloadPlayers(ctx context.Context, gap client.Gap) {
 		if player.Account == 0 || !gap.Contains(player.Account) {
 			continue
 		}
-		g.isAwaitingSale = g.isAwaitingSale && player.Account != minerAccount
+		g.hasSeenSale = g.hasSeenSale || player.Account == minerAccount
 		g.startTask(ctx, func(ctx context.Context) (string, error) {
 			view, err := g.ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: player.Account, Wallets: true, Status: true})
 			if err == nil && view.Status.GetEpoch() != player.Epoch {

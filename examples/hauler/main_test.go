@@ -1,10 +1,15 @@
 package main
 
 import (
+	"errors"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -46,6 +51,28 @@ func TestOreIsHauledOnEachRunAndItsProvenanceCrossesBothMarkets(t *testing.T) {
 	}
 	if markets, hasMint := traceMarkets(t, ledger, stacks[0].Id); !slices.Equal(markets, []uint32{factoryMarket, mineMarket}) || !hasMint || stacks[0].ContainerId == 0 {
 		t.Fatalf("stack {%v} comes through the markets %v, from the miner's mint: %t; expected both markets, that mint and a hangar", stacks[0], markets, hasMint)
+	}
+}
+
+func TestOreIsHauledWithTheExampleCatalog(t *testing.T) {
+	cluster, catalog := clustertest.Start(t, localcluster.Options{}), &meridianv1.Catalog{}
+	content, err := os.ReadFile("../catalog/catalog.json")
+	if err = errors.Join(err, protojson.Unmarshal(content, catalog)); err != nil {
+		t.Fatal(err)
+	}
+	operator, err := dialLedger(t.Context(), cluster.CredentialPath("operator"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer operator.Close()
+	if _, err = operator.Call(t.Context(), client.NewPublishCatalog(catalog, "")); err != nil {
+		t.Fatal(err)
+	}
+	if err = runGame(t.Context(), cluster.CredentialPath("instance"), cluster.CredentialPath("operator"), io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	if status, err := operator.GetCatalog(t.Context()); status.GetCatalog().GetVersion() != catalog.Version {
+		t.Errorf("catalog status {%v} with error %v, expected that version %d remains", status, err, catalog.Version)
 	}
 }
 
