@@ -18,6 +18,8 @@ type addressBook struct {
 	configured []string
 	// advised is from the latest NodeAdvice of the home link.
 	advised []string
+	// homeAddress is the own_address of that advice. The client may have dialed that node under another name.
+	homeAddress string
 	// reachesAdvised is set once the client has connected to a node at the address that this advertises.
 	reachesAdvised bool
 	// trialCount selects the advised address that is listed until then.
@@ -44,13 +46,17 @@ func joinAddresses(lists ...[]string) (joined []string) {
 }
 
 // listAll returns the addresses for one round of dials, the best first. Behind a load balancer each advised address may
-// cost a timeout, so a client that has reached none tries only one in a round, and that last.
+// cost a timeout, so a client that has reached none tries only one in a round, and that last. It prefers another node's.
 func (b *addressBook) listAll() []string {
 	if b.reachesAdvised || len(b.advised) == 0 {
 		return joinAddresses([]string{b.preferred}, b.advised, b.configured)
 	}
+	trials := slices.DeleteFunc(slices.Clone(b.advised), func(address string) bool { return address == b.homeAddress })
+	if len(trials) == 0 {
+		trials = b.advised
+	}
 	b.trialCount++
-	return joinAddresses(b.configured, b.advised[(b.trialCount-1)%len(b.advised):][:1])
+	return joinAddresses(b.configured, trials[(b.trialCount-1)%len(trials):][:1])
 }
 
 // listAfter returns the other addresses in cyclic order, so that repeated failovers try all of them.

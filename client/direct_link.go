@@ -138,11 +138,11 @@ func (r *router) getOverdueDelay() time.Duration {
 // It returns the time at which to run again.
 func (c *Client) recallOverdueCalls(now, timerDelay time.Duration) time.Duration {
 	r := &c.router
-	if r.directCallCount == c.table.pendingCount {
-		c.recordProgress(now) // The home link owes no answer.
-	}
 	if r.directCallCount == 0 {
 		return never
+	}
+	if r.directCallCount == c.table.pendingCount {
+		c.recordProgress(now) // The home link owes no answer.
 	}
 	overdueDelay := r.getOverdueDelay()
 	if timerDelay > overdueDelay/4 { // This process was paused or starved, so responses may be waiting unread.

@@ -6,6 +6,8 @@
 
 **Cause.** Only one transfer may delay the change of node after a failed renewal. The next restarts on a node that is no faster.
 
+The C++ and C# SDKs [have the same rule](engine-sdks-stayed-on-slow-link.md).
+
 **Failed attempt.** d8b1ffa protected every transfer, and a client then never left a single slow node, which was worse.
 
 **Test.** `TestKnownIssueConsecutiveLargeTransferIsRestarted` shows that decision, not the timeouts.

@@ -39,6 +39,8 @@ Afterwards 35 of 35 runs passed, most with stalls of 0.2 to 1.6 s every 0.3 to 1
 ## The tests' limits were restored
 
 The rolling upgrade tests briefly polled their messages for 10 s, and waited 15 s for a late `FinalizeUpgrade`. A review found that weaker, since a status that is wrong for less than that passed, so they read once again.
-Only the acknowledgement of an expected exit remains. An injected stall of 0.6 s can thus fail them, as it did in 1 of 12 runs. Two conformance tests likewise have their request timeout of 2 s again, which a .NET driver's start exceeds on two overloaded cores.
+Only the acknowledgement of an expected exit remains. An injected stall of 0.6 s can thus fail them, as it did in 1 of 12 runs.
 
-`TestRenewalsDoNotAbortLargeResponse` failed once under `-race` beside other stages. With six processes on each core, 32 of 576 cases failed, both at 1093685 and afterwards. The [causes](response-began-during-dial.md) were found later.
+`TestRenewalsDoNotAbortLargeResponse` failed once under `-race` beside other stages. With six processes on each core, 32 of 576 cases failed, both at 1093685 and afterwards.
+A failover after 200 ms of silence was blamed at first. That was wrong: the test's failover timeout is an hour. The test assumed that 64 KiB of its response arrive before a renewal's timeout of 1.5 s,
+and the SDK also [closed a link whose transfer began during a dial](response-began-during-dial.md). That test and two conformance tests, whose 2 s included the start of .NET, [no longer depend on the machine's speed](sdk-tests-depended-on-speed.md).

@@ -22,6 +22,7 @@ The client's timers were at most 0.45 s late. But the test's node took 0.6 to 1.
 and the SDK rightly leaves a node that has answered nothing by the end of the dial.
 
 That is a fault of the tests, which now encode the response once, before they start. Their sizes, timeouts and assertions are unchanged. With four copies at once, in alternating runs, failed cases fell from 14 of 288 to 0 of 288.
-In an independent check, four tests still failed with each protocol if the SDK never kept its connection, and the new one without the second check. The gateway's copy remains, so a busier machine can still fail them.
+In an independent check, four tests still failed with each protocol if the SDK never kept its connection, and the new one without the second check. The gateway's copy remained, so these tests now [run in simulated time](sdk-tests-depended-on-speed.md).
 
-**Not explained.** With six copies of the whole package, `TestFeedLeavesAvoidedNodeWithoutAFailure` failed 2 of 12 runs, probably by the feed's timeout of 3 s, and four cases of other large reads exceeded their 30 s.
+**The same mistake in a failover.** The Go SDK did not look at a partial frame while it dialed after a silence. A response that resumed during that dial was aborted, because the answers to pings waited behind it.
+It now looks when the dial has ended. The C++ and C# SDKs end the suspicion at each part of a frame. `TestLargeResponseThatBeginsDuringTheDialEndsTheFailover` fails with each protocol without that check.

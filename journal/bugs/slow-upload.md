@@ -15,4 +15,4 @@ Progress of the client's own writes was not used, because a proxy or the kernel 
 
 That test failed once in CI with the race detector, by a second connection. The failure did not repeat in 40 runs. But beside the package's other tests, its proxy and its node, which share their process,
 stalled: 12 runs had 47 gaps of 450 to 715 ms in the proxy's traffic, instead of 200 ms. A gap of 1 s makes a failover correct. With the other tests in separate processes, 12 runs had one gap, of 461 ms.
-The test therefore no longer runs in parallel with them. Its timeout, its link and its checks are unchanged.
+The test now [runs in simulated time](sdk-tests-depended-on-speed.md). Its timeout, its link and its checks are unchanged.

@@ -81,7 +81,7 @@ if(MERIDIAN_BUILD_PROGRAMS)
   target_link_libraries(meridian-driver PRIVATE Meridian::client OpenSSL::Crypto nlohmann_json::nlohmann_json)
   find_package(GTest REQUIRED)
   add_executable(meridian-client-test conformance/client_test.cc)
-  target_link_libraries(meridian-client-test PRIVATE Meridian::client GTest::gtest)
+  target_link_libraries(meridian-client-test PRIVATE Meridian::client GTest::gtest ${CMAKE_DL_LIBS})
 endif()
 
 set(package_directory "${CMAKE_INSTALL_LIBDIR}/cmake/Meridian")

@@ -64,6 +64,7 @@ type attempt struct {
 	*meridianv1.Request
 	node        *scriptedNode
 	stream      wire.Stream
+	connection  *tls.Conn
 	batch       *meridianv1.RequestBatch
 	isDeferred  bool
 	receiveTime time.Time
@@ -177,7 +178,7 @@ func (n *scriptedNode) serveConnection(connection *tls.Conn) {
 		encoded, err = stream.Receive()
 		n.readMutex.RLock()
 		if len(encoded) > 0 {
-			n.handleBatch(stream, decodeProto[meridianv1.RequestBatch](encoded))
+			n.handleBatch(stream, connection, decodeProto[meridianv1.RequestBatch](encoded))
 		} else if err == nil && !n.isSilent.Load() {
 			n.pingCount.Add(1)
 			err = stream.Send(nil)
@@ -186,9 +187,9 @@ func (n *scriptedNode) serveConnection(connection *tls.Conn) {
 	}
 }
 
-func (n *scriptedNode) handleBatch(stream wire.Stream, batch *meridianv1.RequestBatch) {
+func (n *scriptedNode) handleBatch(stream wire.Stream, connection *tls.Conn, batch *meridianv1.RequestBatch) {
 	for index, request := range slices.Concat(batch.Requests, batch.DeferredRequests) {
-		switch received := (&attempt{request, n, stream, batch, index >= len(batch.Requests), time.Now()}); {
+		switch received := (&attempt{request, n, stream, connection, batch, index >= len(batch.Requests), time.Now()}); {
 		case request.GetGetRoutes() != nil:
 			received.sendResponse(&meridianv1.Response{Routes: n.cluster.routes.Load()})
 			n.cluster.routeRequestCount.Add(1)

@@ -1,10 +1,13 @@
 // Tests what only the C++ SDK has: its threads, its ownership and its errors. The conformance suite runs it against a cluster.
 #include "meridian/client.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <netdb.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <set>
 #include <thread>
 
@@ -212,7 +215,33 @@ TEST(Session, IsRenewedDuringALongTick) {
   EXPECT_TRUE(checkout.is_committed()) << checkout.format_message();
 }
 
+constexpr std::string_view kBlockedHost = "blocked.invalid";
+std::atomic<bool> is_lookup_blocked = false;
+
+TEST(Client, IsNotBlockedByALookupThatHangs) {
+  Options options = make_options("service");
+  const std::string address = options.credentials.addresses[0], port = address.substr(address.rfind(':'));
+  options.preferred_address = std::string(kBlockedHost) + port;
+  options.credentials.addresses = {"localhost" + port};
+  is_lookup_blocked = true;
+  auto client = create_client(options);
+  EXPECT_EQ(client->wait_until_connected().error, "");
+  client.reset();
+  EXPECT_TRUE(is_lookup_blocked.exchange(false)) << "the client's destructor waited for the lookup";
+}
+
 }  // namespace
+
+// Replaces the C library's function. A lookup of kBlockedHost fails once is_lookup_blocked is cleared, or clears it after a
+// minute.
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** results) {
+  if (!host || host != kBlockedHost)
+    return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, results);
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (is_lookup_blocked && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(10ms);
+  is_lookup_blocked = false;
+  return EAI_AGAIN;
+}
 
 int main(int argument_count, char** arguments) {
   testing::InitGoogleTest(&argument_count, arguments);

@@ -28,14 +28,18 @@ AddressBook::AddressBook(const Options& options)
 void AddressBook::apply_advice(const std::string& address, const v1::NodeAdvice& advice) {
   if (ignores_advice_) return;
   advised_.assign(advice.addresses().begin(), advice.addresses().end());
+  home_address_ = advice.own_address();
   reaches_advised_ = reaches_advised_ || address == advice.own_address();
 }
 
 // Behind a load balancer each advised address may cost a timeout, so a client that has reached none tries only one, and that
-// last.
+// last. It prefers another node's.
 AddressList AddressBook::list_all() {
   if (reaches_advised_ || advised_.empty()) return join_addresses({{preferred_}, advised_, configured_});
-  return join_addresses({configured_, {advised_[trial_count_++ % advised_.size()]}});
+  AddressList trials = advised_;
+  std::erase(trials, home_address_);
+  if (trials.empty()) trials = advised_;
+  return join_addresses({configured_, {trials[trial_count_++ % trials.size()]}});
 }
 
 AddressList AddressBook::list_after(const std::string& address) {

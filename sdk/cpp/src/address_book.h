@@ -30,6 +30,8 @@ class AddressBook {
   bool ignores_advice_;
   // configured_ starts with preferred_.
   AddressList configured_, advised_;
+  // The own_address of the latest advice. The client may have dialed that node under another name.
+  std::string home_address_;
   // Set once the client has connected to a node at the address that this advertises.
   bool reaches_advised_ = false;
   std::size_t trial_count_ = 0;

@@ -10,10 +10,10 @@ constexpr Duration kScanDelayPerCall = 10us;
 // Groups retries that are due at about the same time into one batch.
 constexpr Duration kMinMaintenanceDelay = 4ms;
 constexpr std::size_t kLargeBatchBytes = 32 << 10;
-// A download whose last bytes are older than this has ended or stalled.
-constexpr Duration kMaxDownloadPause = 1s;
+// The received part of a frame from which it counts as a large transfer.
+constexpr std::size_t kMinLargeFrameBytes = 64 << 10;
 // The calls of a former home link wait at most this many failover timeouts.
-constexpr int kRetiredLinkFactor = 10;
+constexpr int kRetiredLinkFactor = 20;
 
 // Returns null if payload is malformed. The batch is on an arena, which is freed in a few blocks.
 std::shared_ptr<const v1::ResponseBatch> parse_batch(std::string_view payload) {
@@ -43,9 +43,12 @@ void Engine::send_calls(CallList calls) {
   if (calls.empty()) return;
   const Time now = Clock::now();
   if (table_.get_calls().empty()) {
-    home_.record_progress(now);
+    home_.end_idle_interval(now);
+    arm_timer(now, home_.get_ping_time());
     expiry_scan_time_ = kNever;
   }
+  if (router_.has_renewal_link() && std::ranges::any_of(calls, &Call::is_renewal) && !should_keep_home_link())
+    router_.replace_renewal_link(nullptr);
   const bool has_stopped_call = std::ranges::any_of(calls, &Call::is_stopped);
   while (!calls.empty()) expiry_scan_time_ = std::min(expiry_scan_time_, table_.add_call(calls).deadline);
   if (has_stopped_call) {
@@ -66,12 +69,11 @@ std::uint64_t Engine::send_call(v1::Request request, std::function<void(Call&)> 
 
 void Engine::cancel_call(std::uint64_t tag) {
   CallList cancelled;
-  if (Call* call = table_.find_call(tag)) table_.remove_call(*call, cancelled);
+  if (Call* call = table_.find_call(tag)) remove_call(*call, cancelled);
 }
 
 void Engine::send_batch(Time now) {
   Connection* connection = home_.get_connection();
-  if (router_.has_renewal_link() && !has_large_transfer(now)) router_.replace_renewal_link(nullptr);
   router_.route_renewals(now);
   if (table_.get_home_queue().empty() || !connection || !connection->is_writable()) return;
   batch_.clear();
@@ -87,27 +89,32 @@ void Engine::handle_writable(Connection& source) {
   router_.send_batch(*router_.find_leader(source), Clock::now());
 }
 
-void Engine::handle_partial_frame(Connection& source) {
+void Engine::handle_partial_frame(Connection& source, std::size_t received_bytes) {
   const Time now = Clock::now();
   Leader* leader = router_.find_leader(source);
-  if (!leader) return home_.record_liveness(partial_frame_time_ = now);
+  if (!leader) {
+    partial_frame_bytes_ = received_bytes;
+    return home_.record_liveness(now);
+  }
   if (leader->expiry_time == Time()) return;
   // A former home link lasts while it makes progress.
   leader->expiry_time = std::max(leader->expiry_time, now + kRetiredLinkFactor * failover_timeout_);
   source.expect_frame(failover_timeout_);
 }
 
-bool Engine::has_large_transfer(Time now) {
-  return now < partial_frame_time_ + kMaxDownloadPause || std::ranges::any_of(table_.get_calls(), [](const Call& call) {
+// A saturated link always has a transfer in progress, so only one may delay the change to another node. If it stalls, the failure
+// detector replaces the link.
+bool Engine::should_keep_home_link() {
+  if (has_transfer_ended_ && home_.has_other_nodes()) return false;
+  return partial_frame_bytes_ >= kMinLargeFrameBytes || std::ranges::any_of(table_.get_calls(), [](const Call& call) {
            return call.state == CallState::kSent && !call.leader && call.result.encoded_request.size() >= kLargeBatchBytes;
          });
 }
 
 bool Engine::take_renewal_link(std::unique_ptr<Connection>& dialed) {
-  const Time now = Clock::now();
-  if (!has_large_transfer(now)) return false;
+  if (!should_keep_home_link()) return false;
   router_.replace_renewal_link(std::move(dialed));
-  send_batch(now);
+  send_batch(Clock::now());
   return true;
 }
 
@@ -130,12 +137,14 @@ void Engine::handle_batch_fields(Connection& source, Leader* leader, const std::
 void Engine::handle_frame(Connection& source, std::string_view payload) {
   const Time now = Clock::now();
   Leader* leader = router_.find_leader(source);
+  if (!leader) partial_frame_bytes_ = 0;
   if (payload.empty()) {
     if (!leader) home_.record_liveness(now);
     return;
   }
   const auto batch = parse_batch(payload);
   if (!batch) return drop_connection(source);
+  if (!leader && router_.has_renewal_link()) has_transfer_ended_ = true;
   handle_batch_fields(source, leader, batch, now);
   for (const v1::Response& response : batch->responses()) {
     if (response.tag() == 0) {
@@ -163,6 +172,7 @@ void Engine::match_response(Leader* source, std::shared_ptr<const v1::Response> 
   // The failure of an attempt that was abandoned says nothing of the present one.
   if (!call || (error.code() != v1::CODE_OK && (call->state != CallState::kSent || call->leader != source))) return;
   if (get_code_class(error.code()) != CodeClass::kNoResult) {
+    if (call->is_renewal && !source) has_transfer_ended_ = false;
     call->has_large_batch = is_batch_large;
     retries_.add_answer(*call);
     return complete_call(*call, std::move(response));
@@ -193,6 +203,8 @@ void Engine::retire_connection(std::unique_ptr<Connection> previous) {
 
 void Engine::handle_link_change() {
   dial_error_ = {};
+  partial_frame_bytes_ = 0;
+  has_transfer_ended_ = false;
   publish_connection_status();
   if (!home_.get_connection()) return;
   const Time now = Clock::now();
@@ -248,7 +260,12 @@ void Engine::fail_stopped_calls() {
 
 void Engine::complete_call(Call& call, std::shared_ptr<const v1::Response> response) {
   call.set_response(std::move(response));
-  table_.remove_call(call, ended_);
+  remove_call(call, ended_);
+}
+
+void Engine::remove_call(Call& call, CallList& destination) {
+  table_.remove_call(call, destination);
+  if (table_.get_calls().empty()) home_.begin_idle_interval(Clock::now());
 }
 
 void Engine::post_callback(std::function<void()> callback) {
@@ -280,7 +297,7 @@ void Engine::run_maintenance() {
   const Duration timer_delay = now - maintenance_time_;
   expire_calls(now);
   // The home link owes no answer.
-  if (table_.get_direct_count() == table_.get_calls().size()) home_.record_progress(now);
+  if (table_.get_direct_count() > 0 && table_.get_direct_count() == table_.get_calls().size()) home_.record_progress(now);
   const Time next_time =
       std::min({expiry_scan_time_, router_.recall_overdue_calls(now, timer_delay), retries_.queue_due_retries(now)});
   router_.close_unused_retired_links();

@@ -25,7 +25,7 @@ class Engine final : HomeLink::Listener {
   Engine(EventLoop& loop, const Options& options, Mailbox& mailbox, Observer& observer);
 
   // Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.
-  void try_next_node(Duration min_age) { home_.try_next_node(min_age, has_large_transfer(Clock::now())); }
+  void try_next_node(Duration min_age) { home_.try_next_node(min_age, should_keep_home_link()); }
 
   // Takes calls, and sends them as one batch.
   void send_calls(CallList calls);
@@ -44,7 +44,7 @@ class Engine final : HomeLink::Listener {
 
  private:
   void handle_frame(Connection& source, std::string_view payload) override;
-  void handle_partial_frame(Connection& source) override;
+  void handle_partial_frame(Connection& source, std::size_t received_bytes) override;
   void handle_writable(Connection& source) override;
   void handle_error(Connection& source, const ConnectionError& error) override;
   void handle_link_change() override;
@@ -52,13 +52,15 @@ class Engine final : HomeLink::Listener {
   bool take_renewal_link(std::unique_ptr<Connection>& dialed) override;
   void handle_dial_error(const ConnectionError& error) override;
 
-  bool has_large_transfer(Time now);
+  // Returns whether a failed renewal moves only the renewals.
+  bool should_keep_home_link();
   void send_batch(Time now);
   void handle_batch_fields(Connection& source, Leader* leader, const std::shared_ptr<const v1::ResponseBatch>& batch, Time now);
   void match_response(Leader* source, std::shared_ptr<const v1::Response> response, bool is_batch_large, Time now);
   void drop_connection(Connection& failed);
   void resend_calls(Time now);
   void complete_call(Call& call, std::shared_ptr<const v1::Response> response);
+  void remove_call(Call& call, CallList& destination);
   void deliver_results();
   void publish_connection_status();
   void arm_timer(Time now, Time deadline);
@@ -76,8 +78,10 @@ class Engine final : HomeLink::Listener {
   Timer timer_;
   // When timer_ was due, and when to look for calls that are past their deadline.
   Time maintenance_time_, expiry_scan_time_ = kNever;
-  // When a part of a frame last arrived on the home link.
-  Time partial_frame_time_;
+  // What the home link has received of its present frame.
+  std::size_t partial_frame_bytes_ = 0;
+  // Set when the home link delivers responses while the renewal link is open, until it answers a renewal in time or is replaced.
+  bool has_transfer_ended_ = false;
   ConnectionError dial_error_;
   // The io_handler of a call in ended_ has not run yet. The calls in deliverable_ are for the mailbox.
   CallList ended_, deliverable_;

@@ -4,9 +4,11 @@ namespace meridian::internal {
 namespace {
 
 // A node may report only unreachable shards for this many timeouts.
-constexpr int kUnreachableFactor = 3;
+constexpr int kUnreachableFactor = 6;
 // The timeouts double with each recent suspicion.
-constexpr int kMaxSuspicionCount = 4, kOutageSuspicionCount = 3;
+constexpr int kMaxSuspicionCount = 5, kOutageSuspicionCount = 4;
+// They are reset after kStableFactor times their present length, plus kSuspicionResetDelay.
+constexpr int kStableFactor = 3;
 constexpr Duration kSuspicionResetDelay = 5s;
 
 }  // namespace
@@ -31,8 +33,19 @@ void FailureDetector::record_liveness(Time now) {
   liveness_time_ = now;
   has_pinged_ = false;
   if (suspicion_ == Suspicion::kSilent) suspicion_ = Suspicion::kNone;
-  if (now - std::max(suspicion_time_, slow_time_) > kUnreachableFactor * get_timeout() + kSuspicionResetDelay)
-    recent_suspicion_count_ = 0;
+  reset_timeouts_if_stable(now);
+}
+
+void FailureDetector::end_idle_interval(Time now) {
+  const Duration idle_duration = now - idle_time_;
+  liveness_time_ = std::min(now, liveness_time_ + idle_duration);
+  if (unreachable_time_ != kNever) unreachable_time_ = std::min(now, unreachable_time_ + idle_duration);
+  reset_timeouts_if_stable(now);
+}
+
+void FailureDetector::reset_timeouts_if_stable(Time now) {
+  const Duration stable_duration = kStableFactor * silence_timeout_ * (1 << recent_suspicion_count_) + kSuspicionResetDelay;
+  if (now - std::max(suspicion_time_, slow_time_) > stable_duration) recent_suspicion_count_ = 0;
 }
 
 void FailureDetector::record_outage(Time now) {

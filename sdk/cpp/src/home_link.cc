@@ -6,6 +6,8 @@ namespace meridian::internal {
 namespace {
 
 constexpr Duration kMinReconnectDelay = 20ms, kMaxReconnectDelay = 1s;
+// A node must answer the first request of a probe within this many failover timeouts.
+constexpr int kProbeFactor = 2;
 
 std::string encode_follow_frame() {
   v1::RequestBatch batch;
@@ -21,7 +23,7 @@ std::string encode_follow_frame() {
 HomeLink::HomeLink(EventLoop& loop, const Options& options, Listener& listener)
     : listener_(listener),
       book_(options),
-      probe_{options.failover_timeout, encode_follow_frame()},
+      probe_{kProbeFactor * options.failover_timeout, encode_follow_frame()},
       detector_(options.failover_timeout),
       dialer_(loop, std::bind_front(&HomeLink::finish_dialing, this)),
       prober_(loop,
@@ -59,9 +61,10 @@ Time HomeLink::check_node(Time now, Duration timer_delay) {
   const auto [decision, next_time] = detector_.check_node(now, timer_delay, book_.has_several());
   if (decision == FailureDetector::Decision::kPing) connection_->queue_frame({});
   if (decision == FailureDetector::Decision::kFailOver) {
-    AddressList others = book_.list_after(connection_->get_address());
-    // With one node, the fault may be in the TCP connection alone.
-    start_dialing(others.empty() ? book_.list_all() : std::move(others));
+    AddressList addresses = book_.list_after(connection_->get_address());
+    // The fault may be in the TCP connection alone.
+    if (detector_.is_silent()) addresses.push_back(connection_->get_address());
+    start_dialing(std::move(addresses));
   }
   return next_time;
 }

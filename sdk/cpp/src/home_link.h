@@ -31,8 +31,12 @@ class HomeLink {
   // Returns null while no node is connected.
   Connection* get_connection() const { return connection_.get(); }
   Duration get_ping_delay() const { return detector_.get_ping_delay(); }
+  bool has_other_nodes() const { return book_.has_several(); }
 
   // These are the methods of FailureDetector.
+  Time get_ping_time() const { return detector_.get_ping_time(); }
+  void begin_idle_interval(Time now) { detector_.begin_idle_interval(now); }
+  void end_idle_interval(Time now) { detector_.end_idle_interval(now); }
   void set_min_timeout(Duration timeout) { detector_.set_min_timeout(timeout); }
   void record_code(Time now, v1::Code code);
   void record_progress(Time now);

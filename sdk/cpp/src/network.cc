@@ -12,7 +12,10 @@
 #include <cstdlib>
 #include <cstring>
 #include <deque>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <thread>
 #include <vector>
 
 // Asio calls this where it would throw. The SDK uses its overloads with error codes, so that leaves a lack of memory, of threads
@@ -60,6 +63,51 @@ std::optional<HostAndPort> parse_address(std::string_view address) {
 
 }  // namespace
 
+// Resolves each host name on a thread of its own. Asio's resolver has one thread, which its destructor joins, so a lookup that
+// hangs would block the others and the client's end.
+class Resolver {
+ public:
+  using Callback = std::function<void(asio::error_code, const std::vector<tcp::endpoint>&)>;
+
+  explicit Resolver(asio::io_context& context) : context_(context) { channel_->owner = this; }
+  ~Resolver() {
+    const std::lock_guard lock(channel_->mutex);
+    channel_->owner = nullptr;
+  }
+
+  // Runs callback on the event loop. The dials of one host and port share a lookup that is in progress.
+  void resolve_host(const std::string& host, const std::string& port, Callback callback) {
+    std::vector<Callback>& waiting = callbacks_[{host, port}];
+    waiting.push_back(std::move(callback));
+    if (waiting.size() == 1) std::thread(run_lookup, channel_, Key{host, port}).detach();
+  }
+
+ private:
+  using Key = std::pair<std::string, std::string>;
+  // Outlives the resolver while a lookup runs.
+  struct Channel {
+    std::mutex mutex;
+    Resolver* owner = nullptr;
+  };
+
+  static void run_lookup(const std::shared_ptr<Channel>& channel, const Key& key) {
+    asio::io_context unused;
+    asio::error_code error;
+    const auto results = tcp::resolver(unused).resolve(key.first, key.second, tcp::resolver::numeric_service, error);
+    const std::vector<tcp::endpoint> endpoints(results.begin(), results.end());
+    const std::lock_guard lock(channel->mutex);
+    if (!channel->owner) return;
+    asio::post(channel->owner->context_, [owner = channel->owner, key, error, endpoints] {
+      const auto finished = owner->callbacks_.extract(key);
+      for (const Callback& callback : finished.mapped()) callback(error, endpoints);
+    });
+  }
+
+  asio::io_context& context_;
+  std::shared_ptr<Channel> channel_ = std::make_shared<Channel>();
+  std::map<Key, std::vector<Callback>> callbacks_;
+};
+
 bool is_valid_address(const std::string& address) { return parse_address(address).has_value(); }
 
 struct EventLoop::State {
@@ -68,6 +116,7 @@ struct EventLoop::State {
   bool has_verified_node = false;
   asio::ssl::context tls{asio::ssl::context::tls_client};
   asio::io_context context{1};
+  Resolver resolver{context};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -137,7 +186,6 @@ struct Connection::State : std::enable_shared_from_this<State> {
       : loop_state(*loop.state_),
         owner(connection),
         listener(&first_listener),
-        resolver(loop_state.context),
         stream(loop_state.context, loop_state.tls),
         timeout(loop, [this] { fail({"timeout"}); }) {}
 
@@ -153,7 +201,6 @@ struct Connection::State : std::enable_shared_from_this<State> {
   void close() {
     listener = nullptr;
     timeout.set_deadline(kNever);
-    resolver.cancel();
     asio::error_code ignored;
     stream.lowest_layer().close(ignored);
   }
@@ -174,14 +221,17 @@ struct Connection::State : std::enable_shared_from_this<State> {
     const auto target = parse_address(owner.address_);
     if (!target) return fail({"the address is not host:port"});
     timeout.set_deadline(handshake_deadline);
-    // Asio resolves names one at a time, so an IP address does not queue behind them.
     asio::error_code error;
     const auto ip_address = asio::ip::make_address(target->host, error);
     if (!error) return connect_socket({tcp::endpoint(ip_address, target->port)});
-    resolver.async_resolve(target->host, std::to_string(target->port), tcp::resolver::numeric_service,
-                           continue_with([this](const auto& results) {
-                             connect_socket({results.begin(), results.end()});
-                           }));
+    // A lookup that hangs does not keep the connections that have timed out.
+    loop_state.resolver.resolve_host(
+        target->host, std::to_string(target->port),
+        [weak = weak_from_this()](asio::error_code lookup_error, const std::vector<tcp::endpoint>& endpoints) {
+          const auto self = weak.lock();
+          if (self && lookup_error) self->fail({lookup_error.message()});
+          if (self && self->listener) self->connect_socket(endpoints);
+        });
   }
 
   void connect_socket(std::vector<tcp::endpoint> endpoints) {
@@ -255,7 +305,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
     }
     if (unread.size() < input_bytes) std::memmove(input.data(), unread.data(), unread.size());
     input_bytes = unread.size();
-    if (input_bytes > 0) listener->handle_partial_frame(owner);
+    if (input_bytes > 0) listener->handle_partial_frame(owner, input_bytes);
     read_input();
   }
 
@@ -263,7 +313,6 @@ struct Connection::State : std::enable_shared_from_this<State> {
   // owner is valid while listener is not null.
   Connection& owner;
   Listener* listener;
-  tcp::resolver resolver;
   asio::ssl::stream<tcp::socket> stream;
   Timer timeout;
   Time handshake_deadline = Clock::now() + kHandshakeTimeout;

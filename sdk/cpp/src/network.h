@@ -77,7 +77,7 @@ class Connection {
    public:
     virtual void handle_frame(Connection& source, std::string_view payload) = 0;
     // A part of a large frame has arrived.
-    virtual void handle_partial_frame(Connection&) {}
+    virtual void handle_partial_frame(Connection&, std::size_t /*received_bytes*/) {}
     virtual void handle_writable(Connection&) {}
     // Is the last call for source.
     virtual void handle_error(Connection& source, const ConnectionError& error) = 0;

@@ -11,6 +11,8 @@ namespace Meridian.Internal
         // _configured starts with _preferred, which has at most one element.
         private readonly List<string> _preferred = new(), _configured;
         private List<string> _advised = new();
+        // The OwnAddress of the latest advice. The client may have dialed that node under another name.
+        private string _homeAddress = "";
         // Set once the client has connected to a node at the address that this advertises.
         private bool _reachesAdvised;
         private uint _trialCount;
@@ -36,17 +38,20 @@ namespace Meridian.Internal
         public void ApplyAdvice(Connection home)
         {
             if (_ignoresAdvice || home.Advice.OwnAddress.Length == 0) return;
-            _advised = home.Advice.Addresses;
+            (_advised, _homeAddress) = (home.Advice.Addresses, home.Advice.OwnAddress);
             _reachesAdvised |= home.Address == home.Advice.OwnAddress;
         }
 
         /// <summary>
         /// Returns the addresses for one round of dials, the best first. Behind a load balancer each advised address may cost a timeout,
-        /// so a client that has reached none tries only one, and that last.
+        /// so a client that has reached none tries only one, and that last. It prefers another node's.
         /// </summary>
-        public List<string> ListAll() => (_reachesAdvised || _advised.Count == 0
-            ? _preferred.Union(_advised).Union(_configured)
-            : _configured.Union(new[] { _advised[(int)(_trialCount++ % _advised.Count)] })).ToList();
+        public List<string> ListAll()
+        {
+            if (_reachesAdvised || _advised.Count == 0) return _preferred.Union(_advised).Union(_configured).ToList();
+            List<string> trials = _advised.Where(address => address != _homeAddress).DefaultIfEmpty(_homeAddress).ToList();
+            return _configured.Union(new[] { trials[(int)(_trialCount++ % trials.Count)] }).ToList();
+        }
 
         /// <summary>Returns the other addresses in cyclic order, so that repeated failovers try all of them.</summary>
         public List<string> ListAfter(string address)

@@ -24,7 +24,7 @@ namespace Meridian.Internal
         void HandleFrame(Connection source, V1.ResponseBatch? batch);
 
         /// <summary>A part of a large frame has arrived.</summary>
-        void HandlePartialFrame(Connection source);
+        void HandlePartialFrame(Connection source, int receivedBytes);
 
         void HandleWritable(Connection source);
 
@@ -215,11 +215,13 @@ namespace Meridian.Internal
             }
         }
 
+        private void ReportPartialFrame(int receivedBytes) => Post(() => Listener.HandlePartialFrame(this, receivedBytes));
+
         private void ReadBytes(Stream stream, byte[] buffer, int length)
         {
             for (int offset = 0; offset < length;)
             {
-                if (offset > 0) Post(() => Listener.HandlePartialFrame(this));
+                if (offset > 0) ReportPartialFrame(offset);
                 int byteCount = stream.Read(buffer, offset, length - offset);
                 offset += byteCount > 0 ? byteCount : throw new ConnectionException("the node closed the connection");
             }

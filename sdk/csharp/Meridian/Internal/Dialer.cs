@@ -10,7 +10,7 @@ namespace Meridian.Internal
 
         public DialSettings(EventLoop loop, Credentials credentials, ClientOptions options)
         {
-            (Loop, Verifier, Token, ProbeTimeout) = (loop, new NodeVerifier(credentials), credentials.Token, options.FailoverTimeout.TotalMilliseconds);
+            (Loop, Verifier, Token, FailoverTimeout) = (loop, new NodeVerifier(credentials), credentials.Token, options.FailoverTimeout.TotalMilliseconds);
             var follow = new V1.FollowCluster { ClientKey = BitConverter.ToUInt64(Requests.MakeRequestId(), 8) };
             FollowFrame = new V1.RequestBatch { Requests = { new V1.Request { Tag = AdviceTag, FollowCluster = follow } } }.ToByteArray();
         }
@@ -21,7 +21,10 @@ namespace Meridian.Internal
 
         public string Token { get; }
 
-        public double ProbeTimeout { get; }
+        public double FailoverTimeout { get; }
+
+        /// <summary>The time in which a node must answer the first request of a probe.</summary>
+        public double ProbeTimeout => 2 * FailoverTimeout;
 
         public byte[] FollowFrame { get; }
     }
@@ -111,7 +114,7 @@ namespace Meridian.Internal
             else if (_dials.Count == 0) Finish(null, _lastError);
         }
 
-        public void HandlePartialFrame(Connection source) { }
+        public void HandlePartialFrame(Connection source, int receivedBytes) { }
 
         public void HandleWritable(Connection source) { }
 

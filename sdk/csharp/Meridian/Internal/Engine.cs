@@ -15,9 +15,9 @@ namespace Meridian.Internal
         // Groups retries that are due at about the same time into one batch.
         private const double MinMaintenanceDelay = 4;
         // The calls of a former connection wait at most this many failover timeouts.
-        private const int FormerConnectionFactor = 10;
-        // A download whose last bytes are older than this has ended or stalled.
-        private const double MaxDownloadPause = 1000;
+        private const int FormerConnectionFactor = 20;
+        // The received part of a frame from which it counts as a large transfer.
+        private const int MinLargeFrameBytes = 64 << 10;
         private const int LargeRequestBytes = 32 << 10;
 
         private readonly ClientOptions _options;
@@ -29,8 +29,10 @@ namespace Meridian.Internal
         private readonly Dictionary<Connection, double> _formerConnections = new();
         // When _timer was due, and when to look for calls that are past their deadline.
         private double _maintenanceTime, _expiryScanTime = Clock.Never;
-        // When a part of a frame last arrived on the home link.
-        private double _partialFrameTime = Clock.LongAgo;
+        // What the home link has received of its present frame.
+        private int _partialFrameBytes;
+        // Set when the home link delivers responses while the renewal link is open, until it answers a renewal in time or is replaced.
+        private bool _hasTransferEnded;
         // Carries the renewals while a large transfer occupies the home link.
         private Connection? _renewalLink;
         private ConnectionException? _dialError;
@@ -50,13 +52,15 @@ namespace Meridian.Internal
         /// <summary>Takes calls, and sends them as one batch.</summary>
         public void SendCalls(List<Call> calls)
         {
+            if (calls.Count == 0) return;
             double now = Clock.Now;
             if (_table.Calls.Count == 0)
             {
-                Home.Detector.RecordProgress(now);
-                Home.CancelNeedlessDial();
+                Home.Detector.EndIdleInterval(now);
+                ArmTimer(now, Home.Detector.PingTime);
                 _expiryScanTime = Clock.Never;
             }
+            if (_renewalLink != null && calls.Exists(call => call.IsRenewal) && !ShouldKeepHomeLink()) DropConnection(_renewalLink);
             foreach (Call call in calls)
             {
                 _table.AddCall(call);
@@ -78,7 +82,7 @@ namespace Meridian.Internal
         /// <summary>Forgets a call of the SDK's own, if it is pending.</summary>
         public void CancelCall(Call? call)
         {
-            if (call != null) _table.RemoveCall(call);
+            if (call != null) RemoveCall(call);
         }
 
         /// <summary>Ends the selected calls with a response that the SDK makes itself.</summary>
@@ -98,11 +102,11 @@ namespace Meridian.Internal
         }
 
         /// <summary>Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.</summary>
-        public void TryNextNode(double minAge) => Home.TryNextNode(minAge, HasLargeTransfer(Clock.Now));
+        public void TryNextNode(double minAge) => Home.TryNextNode(minAge, ShouldKeepHomeLink());
 
         public bool TakeRenewalLink(Connection dialed)
         {
-            if (!HasLargeTransfer(Clock.Now)) return false;
+            if (!ShouldKeepHomeLink()) return false;
             _renewalLink?.Dispose();
             (_renewalLink, dialed.Listener) = (dialed, this);
             foreach (Call call in _table.Calls.Where(call => call.IsRenewal && call.State == CallState.Sent)) _table.QueueCall(call);
@@ -112,9 +116,8 @@ namespace Meridian.Internal
 
         public void HandleWritable(Connection source) => SendBatch(Clock.Now);
 
-        public void HandlePartialFrame(Connection source)
+        public void HandlePartialFrame(Connection source, int receivedBytes)
         {
-            if (source == Home.Connection) _partialFrameTime = Clock.Now;
             if (_formerConnections.ContainsKey(source))
             {
                 // It lasts while it makes progress.
@@ -122,6 +125,7 @@ namespace Meridian.Internal
                 source.ExpectFrame(FailoverTimeout);
             }
             HandleFrame(source, null);
+            if (source == Home.Connection) _partialFrameBytes = receivedBytes;
         }
 
         public void HandleFrame(Connection source, V1.ResponseBatch? batch)
@@ -154,6 +158,7 @@ namespace Meridian.Internal
         public void HandleLinkChange(Connection? former)
         {
             double now = Clock.Now;
+            (_partialFrameBytes, _hasTransferEnded) = (0, false);
             _mailbox.SetConnectionStatus(Home.Connection?.Address, _dialError = null);
             if (former != null) _formerConnections.Add(former, now + FormerConnectionFactor * FailoverTimeout);
             if (Home.Connection == null) return;
@@ -179,11 +184,13 @@ namespace Meridian.Internal
 
         private void HandleHomeFields(Connection home, V1.ResponseBatch? batch, double now)
         {
+            _partialFrameBytes = 0;
             if (batch == null)
             {
                 Home.Detector.RecordLiveness(now);
                 return;
             }
+            _hasTransferEnded |= _renewalLink != null;
             if (batch.MinFailoverTimeoutMs != 0) Home.Detector.SetMinTimeout(batch.MinFailoverTimeoutMs);
             if (batch.IsStopping)
             {
@@ -201,6 +208,7 @@ namespace Meridian.Internal
             if (_table.FindCall(response.Tag) is not { } call || code != V1.Code.Ok && call.Connection != source) return;
             bool hasResult = code.GetClass() != CodeClass.NoResult;
             if (hasResult) _retries.AddAnswer(call);
+            if (hasResult && call.IsRenewal && source == Home.Connection) _hasTransferEnded = false;
             if (hasResult || call.Kind != CallKind.Session && _options.MaxAttemptCount != 0 && call.AttemptCount >= _options.MaxAttemptCount)
             {
                 CompleteCall(call, response);
@@ -214,18 +222,28 @@ namespace Meridian.Internal
         private void CompleteCall(Call call, V1.Response response)
         {
             if (call.State == CallState.Ended) return; // The handler of another call has ended it.
-            _table.RemoveCall(call);
+            RemoveCall(call);
             Result result = call.MakeResult(response);
             if (result.Code.GetClass() == CodeClass.Fenced) call.Session?.ReportFence(result);
             _mailbox.DeliverResult(call, result);
         }
 
-        private bool HasLargeTransfer(double now) => now < _partialFrameTime + MaxDownloadPause ||
+        private void RemoveCall(Call call)
+        {
+            if (call.State == CallState.Ended) return;
+            _table.RemoveCall(call);
+            if (_table.Calls.Count == 0) Home.Detector.BeginIdleInterval(Clock.Now);
+        }
+
+        // Returns whether a failed renewal moves only the renewals. A saturated link always has a transfer in progress, so only one may delay
+        // the change to another node. If it stalls, the failure detector replaces the link.
+        private bool ShouldKeepHomeLink() => (!_hasTransferEnded || !Home.HasOtherNodes) && HasLargeTransfer();
+
+        private bool HasLargeTransfer() => _partialFrameBytes >= MinLargeFrameBytes ||
             _table.Calls.Any(call => call.State == CallState.Sent && call.Connection == Home.Connection && call.EncodedRequest.Length >= LargeRequestBytes);
 
         private void SendBatch(double now)
         {
-            if (_renewalLink != null && !HasLargeTransfer(now)) DropConnection(_renewalLink);
             if (_renewalLink != null && _table.TakeBatch(_renewalLink, now, hasOnlyRenewals: true) is { Length: > 0 } renewals) _renewalLink.SendFrame(renewals);
             while (_table.HasQueuedCalls && Home.Connection is { } home && home.PollWritable())
             {

@@ -9,8 +9,9 @@ namespace Meridian.Internal
     internal sealed class FailureDetector
     {
         // A node may report only unreachable shards for UnreachableFactor timeouts. The timeouts double with each recent suspicion.
-        private const int UnreachableFactor = 3, MaxSuspicionCount = 4, OutageSuspicionCount = 3;
-        private const double SuspicionResetDelay = 5000;
+        private const int UnreachableFactor = 6, MaxSuspicionCount = 5, OutageSuspicionCount = 4;
+        // They are reset after StableFactor times their present length, plus SuspicionResetDelay.
+        private const double StableFactor = 3, SuspicionResetDelay = 5000;
 
         private readonly double _silenceTimeout;
         private double _minTimeout;
@@ -18,24 +19,29 @@ namespace Meridian.Internal
         private double _livenessTime, _suspicionTime = Clock.LongAgo, _slowTime = Clock.LongAgo;
         // When the node first reported an unreachable shard after the last progress.
         private double _unreachableTime = Clock.Never;
+        private double _idleTime = Clock.Now;
         private bool _hasPinged, _isSilent, _isPartitioned;
         private int _recentSuspicionCount;
 
-        public FailureDetector(double failoverTimeout) => _silenceTimeout = Clock.AddJitter(failoverTimeout);
+        public FailureDetector(double failoverTimeout) => _silenceTimeout = AddTimeoutJitter(failoverTimeout);
 
         public enum Decision { Wait, Ping, FailOver }
 
         public bool IsSuspecting => _isSilent || _isPartitioned;
+
+        public bool IsSilent => _isSilent;
 
         public bool HasRepeatedSuspicions => _recentSuspicionCount > 1;
 
         /// <summary>The silence after which to ping.</summary>
         public double PingDelay => Timeout / 3;
 
+        public double PingTime => _livenessTime + PingDelay;
+
         private double Timeout => Math.Max(_silenceTimeout * (1 << _recentSuspicionCount), _minTimeout);
 
         /// <summary>Takes ResponseBatch.MinFailoverTimeoutMs.</summary>
-        public void SetMinTimeout(double timeout) => _minTimeout = Clock.AddJitter(timeout);
+        public void SetMinTimeout(double timeout) => _minTimeout = AddTimeoutJitter(timeout);
 
         /// <summary>Takes the code of a response. A node can produce 1xx and 2xx codes without any shard.</summary>
         public void RecordCode(double now, V1.Code code)
@@ -44,7 +50,7 @@ namespace Meridian.Internal
             else if (code is V1.Code.Unavailable or V1.Code.NoQuorum) _unreachableTime = Math.Min(_unreachableTime, now);
         }
 
-        /// <summary>Notes that a shard answered, or that there was nothing to wait for until now.</summary>
+        /// <summary>Notes that a shard answered, or that the connection is new.</summary>
         public void RecordProgress(double now)
         {
             (_unreachableTime, _isPartitioned) = (Clock.Never, false);
@@ -55,7 +61,19 @@ namespace Meridian.Internal
         public void RecordLiveness(double now)
         {
             (_livenessTime, _hasPinged, _isSilent) = (now, false, false);
-            if (now - Math.Max(_suspicionTime, _slowTime) > UnreachableFactor * Timeout + SuspicionResetDelay) _recentSuspicionCount = 0;
+            ResetTimeoutsIfStable(now);
+        }
+
+        /// <summary>Notes that the last pending call has ended.</summary>
+        public void BeginIdleInterval(double now) => _idleTime = now;
+
+        /// <summary>Keeps the time without a pending call from counting as silence. The silence before it still counts, because the last call may have ended by its own timeout.</summary>
+        public void EndIdleInterval(double now)
+        {
+            double idleDuration = now - _idleTime;
+            _livenessTime = Math.Min(now, _livenessTime + idleDuration);
+            if (_unreachableTime < Clock.Never) _unreachableTime = Math.Min(now, _unreachableTime + idleDuration);
+            ResetTimeoutsIfStable(now);
         }
 
         /// <summary>Notes that no node accepted a connection. All of them will be slow when they return.</summary>
@@ -74,6 +92,14 @@ namespace Meridian.Internal
             double failoverTime = Math.Max(_livenessTime, _suspicionTime) + Timeout;
             // The ping is repeated, because a node that was cut off dropped the earlier one.
             return now >= failoverTime ? StartSuspicion(now, isSilent: true) : (Decision.Ping, Math.Min(now + PingDelay, failoverTime));
+        }
+
+        // Returns a random duration from timeout to 1.25 times timeout.
+        private static double AddTimeoutJitter(double timeout) => timeout + Clock.DrawDuration(timeout / 4);
+
+        private void ResetTimeoutsIfStable(double now)
+        {
+            if (now - Math.Max(_suspicionTime, _slowTime) > StableFactor * _silenceTimeout * (1 << _recentSuspicionCount) + SuspicionResetDelay) _recentSuspicionCount = 0;
         }
 
         private (Decision, double) StartSuspicion(double now, bool isSilent)

@@ -34,7 +34,7 @@ namespace Meridian.Internal
 
         public HomeLink(DialSettings settings, AddressBook book, IHomeLinkListener listener)
         {
-            (_settings, _book, _listener, Detector) = (settings, book, listener, new FailureDetector(settings.ProbeTimeout));
+            (_settings, _book, _listener, Detector) = (settings, book, listener, new FailureDetector(settings.FailoverTimeout));
             _dialer = new Dialer(settings, FinishDialing);
             _prober = new Dialer(settings, (dialed, _) =>
             {
@@ -48,6 +48,8 @@ namespace Meridian.Internal
         public Connection? Connection { get; private set; }
 
         public FailureDetector Detector { get; }
+
+        public bool HasOtherNodes => _book.HasSeveral;
 
         /// <summary>Call it after the detector has got a sign of life.</summary>
         public void CancelNeedlessDial()
@@ -64,8 +66,12 @@ namespace Meridian.Internal
             if (Connection == null || _dialer.IsRunning) return now + Detector.PingDelay;
             (FailureDetector.Decision decision, double nextTime) = Detector.CheckNode(now, timerDelay, _book.HasSeveral);
             if (decision == FailureDetector.Decision.Ping) Connection.SendPing();
-            // With one node, the fault may be in the TCP connection alone.
-            if (decision == FailureDetector.Decision.FailOver) StartDialing(_book.ListAfter(Connection.Address).DefaultIfEmpty(Connection.Address));
+            if (decision == FailureDetector.Decision.FailOver)
+            {
+                List<string> addresses = _book.ListAfter(Connection.Address);
+                if (Detector.IsSilent) addresses.Add(Connection.Address); // The fault may be in the TCP connection alone.
+                StartDialing(addresses);
+            }
             return nextTime;
         }
 
