@@ -118,6 +118,9 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	if handler == nil || request.GetBody() == nil {
 		return 0, errors.New("submit: handler or request body is nil")
 	}
+	if credentialID := request.GetListHistory().GetCredentialId(); credentialID != 0 {
+		handler = requireCredentialFilter(credentialID, handler)
+	}
 	clearOutdatedID(request)
 	wallTime := time.Now()
 	now, kind := wallTime.Sub(c.startTime), getCallKind(request)

@@ -16,3 +16,14 @@ func checkCredentialFilter(credentialID uint64, records []*meridianv1.Transactio
 	}
 	return nil
 }
+
+// requireCredentialFilter returns a Handler that passes a rejection to handler in place of a page that checkCredentialFilter refuses.
+func requireCredentialFilter(credentialID uint64, handler Handler) Handler {
+	return HandlerFunc(func(result Result) {
+		if err := checkCredentialFilter(credentialID, result.Response().GetHistory().GetRecords()); err != nil {
+			result.Outcome, result.Code = OutcomeRejected, meridianv1.Code_CODE_INVALID_ARGUMENT
+			result.Encoded = encodeFailure(result.Code, err.Error())
+		}
+		handler.HandleResult(result)
+	})
+}

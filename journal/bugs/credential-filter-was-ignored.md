@@ -10,3 +10,5 @@ whose responses would not show that the field was dropped. At version 6 no old n
 **Cost.** Those commands make one status call first, which takes 0.5 s while a node hangs. A program that calls a node of 1093685 directly gets no error from that node.
 
 **Tests.** `TestFeedFailsIfTheNodeIgnoresItsCredentialFilter`, `TestFilterThatAnEarlierReleaseIgnoresIsRefusedBeforeTheSwitch`, `TestFeedWithACredentialFilterIsRefusedBeforeClusterVersion6`, `TestEveryRequestWithAMarketIsRefusedBeforeClusterVersion6`.
+
+All three SDKs also turn such a page of `list_history` into a rejection with code 100. The conformance test `TestHistoryPageThatIgnoresTheCredentialFilterIsRejected` failed for each of them before.

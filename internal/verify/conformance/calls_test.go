@@ -133,6 +133,24 @@ func TestPagesOfAListingHaveTheLeaseVersion(t *testing.T) {
 	})
 }
 
+// A node of a release without that filter drops it from the request.
+func TestHistoryPageThatIgnoresTheCredentialFilterIsRejected(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 1)
+		d := c.connectDriver(tested, clientOptions{})
+		listPage := func(filterID, recordID uint64) pendingReply {
+			call := d.submitRequest(&meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: 7, CredentialId: filterID}}})
+			c.receiveAttempt().sendResponse(&meridianv1.Response{History: &meridianv1.HistoryPage{Records: []*meridianv1.TransactionRecord{{CredentialId: recordID}}}})
+			return call
+		}
+		listPage(0, 5).expectCommit()
+		listPage(5, 5).expectCommit()
+		if page := listPage(5, 0).expectResult(rejected, meridianv1.Code_CODE_INVALID_ARGUMENT).History; page != nil {
+			t.Errorf("the rejection has the page {%v}, expected none", page)
+		}
+	})
+}
+
 func TestTimeoutAndCloseLeaveTheOutcomeUnknown(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 1)

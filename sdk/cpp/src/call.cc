@@ -50,6 +50,14 @@ bool is_rejection(const Call& call) {
   return call.result.attempt_count <= (error.code() == v1::CODE_UNAUTHENTICATED ? 0 : 1);
 }
 
+// A node of a release without that filter drops it from a ListHistory, and returns every record.
+bool ignores_credential_filter(const Result& pending, const v1::Response& response) {
+  const std::uint64_t credential_id = response.has_history() ? pending.make_retry().list_history().credential_id() : 0;
+  return credential_id != 0 && std::ranges::any_of(response.history().records(), [&](const v1::TransactionRecord& record) {
+           return record.credential_id() != credential_id;
+         });
+}
+
 CallKind get_call_kind(const v1::Request& request) {
   switch (request.body_case()) {
     case v1::Request::kAction:
@@ -84,6 +92,10 @@ Call::Call(v1::Request& request, Duration default_timeout)
 }
 
 void Call::set_response(std::shared_ptr<const v1::Response> response) {
+  if (ignores_credential_filter(result, *response)) {
+    response = make_failure(v1::CODE_INVALID_ARGUMENT,
+                            "the node has ignored credential_id, which needs cluster version 6: finish the cluster's upgrade");
+  }
   const v1::Code code = response->error().code();
   result.response = std::move(response);
   if (code == v1::CODE_OK) {

@@ -106,6 +106,8 @@ namespace Meridian.Internal
         /// <summary>Returns what <paramref name="response"/> proves.</summary>
         public Result MakeResult(V1.Response response)
         {
+            if (IgnoresCredentialFilter(response))
+                response = Codes.MakeFailure(V1.Code.InvalidArgument, "the node has ignored credential_id, which needs cluster version 6: finish the cluster's upgrade");
             Outcome outcome = response.Error is not { Code: not V1.Code.Ok } error ? Outcome.Committed : IsRejection(error) ? Outcome.Rejected : Outcome.Unknown;
             return new Result(outcome, response, AttemptCount, EncodedRequest);
         }
@@ -131,6 +133,10 @@ namespace Meridian.Internal
             // A refusal of the credential ends a connection, not an attempt, so every attempt that was sent may have passed.
             return AttemptCount <= (error.Code == V1.Code.Unauthenticated ? 0 : 1);
         }
+
+        // A node of a release without that filter drops it from a ListHistory, and returns every record.
+        private bool IgnoresCredentialFilter(V1.Response response) => response.History is { } page &&
+            DecodeRequest().ListHistory is { CredentialId: not 0 } query && page.Records.Exists(record => record.CredentialId != query.CredentialId);
 
         private V1.Request DecodeRequest() => Message.Parse<V1.Request>(EncodedRequest);
     }
