@@ -55,18 +55,41 @@ func (f idListFlag[ID]) Set(list string) error {
 	return nil
 }
 
+// kindListFlag is a repeatable flag of transaction kinds, which commas may also separate. Its first value replaces the default.
+type kindListFlag struct {
+	kinds *[]string
+	// allowsNone makes an empty value an empty list. For a filter, that would select every kind.
+	allowsNone, isSet bool
+}
+
+func (f *kindListFlag) Type() string   { return "list" }
+func (f *kindListFlag) String() string { return strings.Join(*f.kinds, ",") }
+
+func (f *kindListFlag) Set(list string) error {
+	if !f.isSet {
+		*f.kinds, f.isSet = []string{}, true
+	}
+	if list == "" && f.allowsNone {
+		return nil
+	}
+	for kind := range strings.SplitSeq(list, ",") {
+		*f.kinds = append(*f.kinds, strings.TrimSpace(kind))
+	}
+	return nil
+}
+
 func addSelectionFlags(command *cobra.Command) *correction.Selection {
-	selection, set := &correction.Selection{}, command.Flags()
+	selection, set := &correction.Selection{CraftKinds: []string{"craft"}}, command.Flags()
 	set.Var(timeFlag{&selection.StartTimestamp}, "since", "the time of the first faulty mint or an earlier one, "+timeFlagUsage)
 	set.Var(timeFlag{&selection.EndTimestamp}, "until", "no mint from this time on is faulty")
 	set.Var(idListFlag[uint64]{&selection.CredentialIDs}, "credential-id", "only the mints that these credentials sent")
 	set.Var(idListFlag[correction.ID]{&selection.Locations}, "location", "only the mints under the sessions of these locations")
-	set.StringSliceVar(&selection.Kinds, "kind", nil, "only the mints in transactions of these kinds")
+	set.Var(&kindListFlag{kinds: &selection.Kinds}, "kind", "only the mints in transactions of these kinds")
 	set.Var(idListFlag[uint32]{&selection.Reasons}, "reason", "only the mints with these reason codes")
 	set.Var(idListFlag[correction.ID]{&selection.ItemIDs}, "item", "only the mints that created these items")
 	set.Var(idListFlag[uint32]{&selection.ItemTypes}, "item-type", "only the mints of these item types, and of --currency")
 	set.Var(idListFlag[uint32]{&selection.Currencies}, "currency", "only the mints of these currencies, and of --item or --item-type")
-	set.StringSliceVar(&selection.CraftKinds, "craft-kind", []string{"craft"}, "the kinds of the transactions that turn what they burn into items or money")
+	set.Var(&kindListFlag{kinds: &selection.CraftKinds, allowsNone: true}, "craft-kind", "the kinds of the transactions that turn what they burn into items or money")
 	return selection
 }
 
@@ -108,6 +131,9 @@ func newCorrectionPlanCommand() *cobra.Command {
 		plan, err := correction.CreatePlan(command.Context(), ledger, *ticket, *selection, newTraceReporter(command.ErrOrStderr()))
 		if err != nil {
 			return err
+		}
+		for _, warning := range plan.Warnings {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
 		}
 		if plan.ClusterID = clusterID; plan.MintCount == 0 {
 			return fmt.Errorf("none of the %d transactions from --since on has a mint that meets the flags", plan.TransactionCount)
@@ -194,6 +220,16 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 		}
 		fmt.Fprintln(table)
 	}
+	if totals := plan.SumItems(); len(totals) > 0 {
+		fmt.Fprintln(table, "ITEM TYPE\tTO BURN\tTO RESTORE\tTO CHARGE BACK")
+		for _, itemType := range slices.Sorted(maps.Keys(totals))[:min(len(totals), maxPrintedRowCount)] {
+			fmt.Fprintf(table, "%d\t%v\t%v\t%v\n", itemType, &totals[itemType].Burns, &totals[itemType].Restorations, &totals[itemType].Chargebacks)
+		}
+		if len(totals) > maxPrintedRowCount {
+			fmt.Fprintf(table, "The steps in a plan's file change %d further item types.\n", len(totals)-maxPrintedRowCount)
+		}
+		fmt.Fprintln(table)
+	}
 	if totals := plan.SumWallets(); len(totals) > 0 {
 		fmt.Fprintln(table, "CURRENCY\tMINTED\tTO REFUND\tTO CHARGE BACK")
 		for _, currency := range slices.Sorted(maps.Keys(totals)) {
@@ -210,7 +246,11 @@ func printPlan(output io.Writer, plan *correction.Plan) error {
 	if len(plan.Deferrals) > 0 {
 		fmt.Fprintf(table, "%d holdings are due and stay untouched: see deferrals in a plan's file.\nACCOUNT\tITEM TYPE\tITEM\tQUANTITY\tREASON\n", len(plan.Deferrals))
 		for _, deferral := range plan.Deferrals[:min(len(plan.Deferrals), maxPrintedRowCount)] {
-			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\n", deferral.Account, deferral.ItemType, deferral.ItemID, deferral.Quantity, deferral.Reason)
+			asset := fmt.Sprintf("%d\t%d", deferral.ItemType, deferral.ItemID)
+			if deferral.Currency != 0 {
+				asset = fmt.Sprintf("currency %d\t-", deferral.Currency)
+			}
+			fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", deferral.Account, asset, deferral.Quantity, deferral.Reason)
 		}
 		fmt.Fprintln(table)
 	}

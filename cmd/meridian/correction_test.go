@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/correction"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
 func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
@@ -26,6 +30,10 @@ func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
 	r.expectOutput("error: the selection has no start", "correction plan --ticket inc-7 --kind loot")
 	r.expectOutput("error: none of the .* has a mint", plan+" --credential-id 1")
 	r.expectOutput(`error: .*"4294967296" is not a number`, plan+" --item-type 4294967296")
+	r.expectOutput(`error: .*lists "Quest", expected`, plan+" --kind loot,Quest")
+	r.expectOutput(`error: .*lists "", expected`, plan+" --item-type 34 --kind=")
+	r.expectOutput(`error: .*lists "", expected`, plan+" --item-type 34 --craft-kind craft,")
+	r.expectOutput("error: .*lists 0", plan+" --currency 1,0")
 	plan += " --item-type 34 --currency 1 --credential-id " + r.expectOutput(`(\d+) faulty`, "credential list")
 	r.expectOutput(`2 faulty mints.*\n34 100 0 90 0 0 10 0 0\n.*\n1 500 0 500\n.*"refine" have consumed 10.*due to 1 accounts`, plan+asReader+" --output "+path)
 	r.expectOutput("error: --output .* exists", plan+" --output "+path)
@@ -55,4 +63,40 @@ func TestCorrectionIsPlannedByAReaderAndAppliedOnceByAnOperator(t *testing.T) {
 	r.expectCode(faulty, newLeasedMint(session, player), meridianv1.Code_CODE_STALE_LEASE)
 	r.expectCode(faulty, newCheckout(42, session.ID(), newRequestID()), meridianv1.Code_CODE_OK)
 	r.expectOutput("(?i)passed", "audit")
+}
+
+func TestCorrectionTrimsListsOfKinds(t *testing.T) {
+	command := newCorrectionCommand()
+	selection := addSelectionFlags(command)
+	if err := command.ParseFlags([]string{"--kind", "loot, quest", "--kind", "bounty", "--craft-kind", "refine, vendor"}); err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := fmt.Sprintf("%q %q", selection.Kinds, selection.CraftKinds), `["loot" "quest" "bounty"] ["refine" "vendor"]`; actual != expected {
+		t.Fatalf("the kinds are %s, expected %s", actual, expected)
+	}
+}
+
+func TestCorrectionWarnsOfCredentialIDsAcrossARestore(t *testing.T) {
+	mintLoot := func(r commandRunner) int64 {
+		loot := client.NewLoot(client.Party{Account: 42}, client.Stack{Type: 34, Quantity: 100})
+		return r.expectCode(r.dialLedger(r.cluster.CredentialPath("service")), loot.Request(), meridianv1.Code_CODE_OK).Timestamp
+	}
+	original, backupDirectory := startCommandRunner(t), filepath.Join(t.TempDir(), "backup")
+	earlierTimestamp := mintLoot(original)
+	original.expectSuccess("backup " + backupDirectory)
+	restored := commandRunner{t, clustertest.Start(t, localcluster.Options{RestoreArguments: []string{backupDirectory, "--old-cluster-dead"}})}
+	laterTimestamp := mintLoot(restored)
+	credentialID, err := strconv.ParseUint(restored.expectOutput(`(\d+) service`, "credential list"), 10, 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader := restored.dialLedger(restored.cluster.CredentialPath("reader"))
+	for startTimestamp, expectedCount := range map[int64]int{earlierTimestamp: 1, laterTimestamp: 0} {
+		selection := correction.Selection{StartTimestamp: startTimestamp, CredentialIDs: []uint64{credentialID}}
+		if plan, err := correction.CreatePlan(t.Context(), reader, "INC-1", selection, func(int64) {}); err != nil {
+			t.Fatal(err)
+		} else if len(plan.Warnings) != expectedCount {
+			t.Errorf("from %d on, the warnings are %q, expected %d", startTimestamp, plan.Warnings, expectedCount)
+		}
+	}
 }

@@ -15,7 +15,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/takeover"
-	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 )
 
 const (
@@ -45,11 +44,13 @@ type Result struct {
 type task struct {
 	account uint64
 	planned changes
-	// listedQuantities has the quantity that the step lists for each stack.
-	listedQuantities map[ID]int64
+	// listedQuantities has the quantity that the step lists for each stack and order.
+	listedQuantities map[holdingKey]int64
 	// After a rejection, the account's lease is taken and its containers are read.
 	failureCount int
 	lastFailure  error
+	// omission says why the ledger cannot accept a part of the step, which stays due while the rest is applied.
+	omission error
 	// hasCommit is true once this call has committed a part of the step. isFinished ends the task.
 	hasCommit, isFinished, hasTakenLease bool
 }
@@ -57,10 +58,8 @@ type task struct {
 type applier struct {
 	*trace
 	planTimestamp int64
-	// rules is nil without a catalog.
-	rules  *catalog.Rules
-	leases takeover.Holder
-	result Result
+	leases        takeover.Holder
+	result        Result
 }
 
 // Apply executes plan with an operator's credential. It may be interrupted and repeated, and may run beside another call for the same ticket.
@@ -80,7 +79,7 @@ func Apply(ctx context.Context, ledger *client.Client, plan *Plan, reportProgres
 	}
 	a := &applier{trace: t, planTimestamp: plan.Timestamp, leases: takeover.Holder{Ledger: ledger}, result: Result{Failures: map[uint64]error{}}}
 	defer a.leases.Close(ctx)
-	if err := errors.Join(a.loadCatalog(ctx), t.catchUp(ctx, reportProgress)); err != nil {
+	if err := t.catchUp(ctx, reportProgress); err != nil {
 		return nil, err
 	}
 	var tasks []*task
@@ -88,10 +87,13 @@ func Apply(ctx context.Context, ledger *client.Client, plan *Plan, reportProgres
 		if a.isCompleted(uint64(step.Account)) {
 			a.result.AppliedEarlierCount++
 		} else {
-			tasks = append(tasks, &task{account: uint64(step.Account), planned: step.listChanges(), listedQuantities: step.listStackQuantities()})
+			tasks = append(tasks, &task{account: uint64(step.Account), planned: step.listChanges(), listedQuantities: step.listHoldingQuantities()})
 		}
 	}
 	if len(tasks) > 0 {
+		if _, err := t.buildCheckedPlan(ctx); err != nil {
+			return nil, err
+		}
 		if err := a.registerSelection(ctx); err != nil {
 			return nil, err
 		}
@@ -113,21 +115,6 @@ func Apply(ctx context.Context, ledger *client.Client, plan *Plan, reportProgres
 	return &a.result, err
 }
 
-func (a *applier) loadCatalog(ctx context.Context) error {
-	status, err := a.ledger.GetCatalog(ctx)
-	// A cluster before version 6 refuses the request, and has no catalog.
-	if client.GetCode(err) == meridianv1.Code_CODE_INVALID_ARGUMENT || err == nil && status.Catalog == nil {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("read the catalog: %w", err)
-	}
-	encoded, err := status.Catalog.MarshalVT()
-	if err == nil {
-		a.rules, err = catalog.Decode(encoded)
-	}
-	return err
-}
-
 func (a *applier) isCompleted(account uint64) bool {
 	return a.corrections[account] != nil && a.corrections[account].completedPlans[a.planTimestamp]
 }
@@ -138,6 +125,8 @@ func (a *applier) countIfFinished(pending *task) bool {
 		a.result.Failures[pending.account] = pending.lastFailure
 	case !pending.isFinished:
 		return false
+	case pending.omission != nil:
+		a.result.Failures[pending.account] = pending.omission
 	case pending.hasCommit:
 		a.result.AppliedCount++
 	case a.isCompleted(pending.account):
@@ -161,7 +150,7 @@ func runConcurrently(count int, run func(index int) error) error {
 	return group.Wait()
 }
 
-// runRound sends one transaction for each of tasks. A lease is taken only after a rejection, since most corrections
+// runRound sends the step of each of tasks. A lease is taken only after a rejection, since most corrections
 // touch nothing that is checked out or in use.
 func (a *applier) runRound(ctx context.Context, tasks []*task) (err error) {
 	leases := make([]*takeover.Lease, len(tasks))
@@ -181,15 +170,15 @@ func (a *applier) runRound(ctx context.Context, tasks []*task) (err error) {
 	if err != nil {
 		return err
 	}
-	due, err := a.computeDueChanges(ctx)
+	reversed, err := a.computeReversal(ctx)
 	if err != nil {
 		return err
 	}
 	holdings := a.listHoldings()
 	return runConcurrently(len(tasks), func(index int) error {
 		pending := tasks[index]
-		err := a.sendCorrection(ctx, pending, buildStep(pending.account, a.limitChanges(pending, due[pending.account]), holdings))
-		if client.GetCode(err)/100 != 4 && !errors.Is(err, errNewOrder) {
+		err := a.sendCorrection(ctx, pending, buildStep(pending.account, a.limitChanges(pending, reversed.due[pending.account]), holdings))
+		if code := client.GetCode(err); code/100 != 4 && code != meridianv1.Code_CODE_LIMIT_EXCEEDED && !errors.Is(err, errNewOrder) {
 			return err
 		}
 		pending.failureCount, pending.lastFailure = pending.failureCount+1, err
@@ -253,24 +242,46 @@ func (a *applier) hasPayable(tasks []*task, timestamp int64) bool {
 	return false
 }
 
-// cancelOrders cancels the sell orders with units that tasks burn, and reports whether an order or a payable had any.
-func (a *applier) cancelOrders(ctx context.Context, tasks []*task) (isInBooks bool, err error) {
-	planned := map[uint64]changes{}
+// listBookHoldings returns the orders and payables from which each of tasks would burn units now.
+func (a *applier) listBookHoldings(ctx context.Context, tasks []*task) (selected []Holding, _ error) {
+	isInBooks := map[uint64]bool{}
+	for _, resting := range a.orders {
+		isInBooks[resting.account] = true
+	}
+	for key := range a.payables {
+		isInBooks[key.account] = true
+	}
+	if tasks = slices.DeleteFunc(slices.Clone(tasks), func(pending *task) bool { return !isInBooks[pending.account] }); len(tasks) == 0 {
+		return nil, nil
+	}
+	reversed, err := a.computeReversal(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holdings := a.listHoldings()
 	for _, pending := range tasks {
-		planned[pending.account] = pending.planned
+		for _, burn := range buildStep(pending.account, a.limitChanges(pending, reversed.due[pending.account]), holdings).Burns {
+			selected = append(selected, slices.DeleteFunc(a.selectFaultyUnits(pending, burn), func(held Holding) bool { return held.ItemID != 0 })...)
+		}
+	}
+	return selected, nil
+}
+
+// cancelOrders cancels the sell orders with units that tasks burn, and reports whether an order or a payable had any.
+func (a *applier) cancelOrders(ctx context.Context, tasks []*task) (isInBooks bool, _ error) {
+	selected, err := a.listBookHoldings(ctx, tasks)
+	if err != nil {
+		return false, err
 	}
 	var requests []*meridianv1.Request
-	a.propagateDeferrals()
-	a.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, _ *holding) {
-		if held.ItemID != 0 || planned[account].getAmount(changeKey{changeType: changeBurn, asset: itemType}) == 0 || a.isCompleted(account) {
-			return
-		}
-		if isInBooks = true; held.OrderID != 0 {
-			request := client.NewCancelOrders(client.Party{Account: account}, itemType, uint64(held.OrderID))
-			request.GetAction().GetCancelOrders().Market, _ = a.orders[uint64(held.OrderID)].book.Split()
+	for _, held := range selected {
+		if resting := a.orders[uint64(held.OrderID)]; resting != nil {
+			market, commodity := resting.book.Split()
+			request := client.NewCancelOrders(client.Party{Account: resting.account}, commodity, uint64(held.OrderID))
+			request.GetAction().GetCancelOrders().Market = market
 			requests = append(requests, request)
 		}
-	})
+	}
 	var cancelledCount atomic.Int64
 	err = runConcurrently(len(requests), func(index int) error {
 		_, err := a.ledger.Call(ctx, requests[index])
@@ -282,5 +293,5 @@ func (a *applier) cancelOrders(ctx context.Context, tasks []*task) (isInBooks bo
 		return nil
 	})
 	a.result.CancelledOrderCount += int(cancelledCount.Load())
-	return isInBooks, err
+	return len(selected) > 0, err
 }

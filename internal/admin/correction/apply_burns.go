@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // stackBurn is quantity units to burn from the stack itemID, if that still has version.
@@ -21,7 +22,13 @@ type stackBurn struct {
 func (a *applier) addBurns(ctx context.Context, b *transactionBuilder, pending *task, step Step) error {
 	var parts []stackBurn
 	for _, burn := range step.Burns {
-		parts = append(parts, a.selectFaultyUnits(pending, burn)...)
+		for _, held := range a.selectFaultyUnits(pending, burn) {
+			if itemID := uint64(held.ItemID); itemID != 0 {
+				parts = append(parts, stackBurn{itemID, a.stacks[itemID].version, held.Quantity})
+			} else if pending.failureCount == 0 {
+				return errNewOrder
+			}
+		}
 	}
 	var items []*meridianv1.Item
 	if pending.failureCount > 0 || len(step.ItemChargebacks) > 0 {
@@ -36,49 +43,58 @@ func (a *applier) addBurns(ctx context.Context, b *transactionBuilder, pending *
 	for _, chargeback := range step.ItemChargebacks {
 		parts = a.appendCleanUnits(parts, looseItems, chargeback)
 	}
-	if len(parts) > maxOperationCount {
-		parts = parts[:maxOperationCount]
-		defer func() { b.isTruncated = true }()
-	}
 	b.addContentMoves(items, parts)
 	for _, part := range parts {
-		if b.hasRoom() {
-			b.RequireItem(b.account, &meridianv1.Item{Id: part.itemID, Version: part.version}).BurnItem(b.account, part.itemID, part.quantity)
-		}
+		transaction := b.reserveOperation(0)
+		transaction.RequireItem(b.account, &meridianv1.Item{Id: part.itemID, Version: part.version + b.countEarlierChanges(part.itemID)})
+		transaction.BurnItem(b.account, part.itemID, part.quantity)
+		b.recordChange(part.itemID)
 	}
 	return nil
 }
 
-// selectFaultyUnits distributes burn over its stacks: first what the plan lists for each, then the stacks that it does not list, and
-// last the further units of the listed ones. So a stack whose quantity the operator has lowered keeps the difference.
-func (a *applier) selectFaultyUnits(pending *task, burn Burn) (parts []stackBurn) {
-	remaining, quantities := new(big.Int).Set(burn.Quantity.getInt()), map[ID]int64{}
-	takeUnits := func(held Holding, limit int64) {
-		quantity := min(limit, held.Quantity-quantities[held.ItemID])
-		if remaining.IsInt64() {
-			quantity = min(quantity, remaining.Int64())
-		}
-		if held.ItemID != 0 && quantity > 0 {
-			quantities[held.ItemID] += quantity
+// selectFaultyUnits distributes burn over its holdings: first what the plan lists for each, then the holdings that it does not list, and
+// last the further units of the listed stacks. So a stack or an order whose quantity the operator has lowered keeps the difference.
+func (a *applier) selectFaultyUnits(pending *task, burn Burn) (selected []Holding) {
+	remaining, quantities := new(big.Int).Set(burn.Quantity.getInt()), make([]int64, len(burn.Holdings))
+	takeUnits := func(getLimit func(held Holding, listedQuantity int64, isListed bool) int64) {
+		for index, held := range burn.Holdings {
+			listedQuantity, isListed := pending.listedQuantities[held.getKey()]
+			quantity := max(0, min(getLimit(held, listedQuantity, isListed), held.Quantity-quantities[index]))
+			if remaining.IsInt64() {
+				quantity = min(quantity, remaining.Int64())
+			}
+			quantities[index] += quantity
 			addInt64(remaining, -quantity)
 		}
 	}
-	for _, held := range burn.Holdings {
-		takeUnits(held, pending.listedQuantities[held.ItemID]-a.burnedQuantities[plannedStack{a.planTimestamp, uint64(held.ItemID)}])
-	}
-	for _, takesListed := range []bool{false, true} {
-		for _, held := range burn.Holdings {
-			if _, isListed := pending.listedQuantities[held.ItemID]; isListed == takesListed {
-				takeUnits(held, held.Quantity)
+	takeAll := func(isEligible func(held Holding, isListed bool) bool) {
+		takeUnits(func(held Holding, _ int64, isListed bool) int64 {
+			if isEligible(held, isListed) {
+				return held.Quantity
 			}
+			return 0
+		})
+	}
+	takeListed := func(isStack bool) {
+		takeUnits(func(held Holding, listedQuantity int64, _ bool) int64 {
+			if (held.ItemID != 0) != isStack {
+				return 0
+			}
+			return listedQuantity - a.burnedQuantities[plannedStack{a.planTimestamp, uint64(held.ItemID)}]
+		})
+	}
+	takeListed(true)
+	takeListed(false)
+	takeAll(func(held Holding, isListed bool) bool { return !isListed && held.ItemID != 0 })
+	takeAll(func(_ Holding, isListed bool) bool { return !isListed })
+	takeAll(func(held Holding, _ bool) bool { return held.ItemID != 0 })
+	for index, held := range burn.Holdings {
+		if held.Quantity = quantities[index]; held.Quantity > 0 {
+			selected = append(selected, held)
 		}
 	}
-	for _, held := range burn.Holdings {
-		if itemID := uint64(held.ItemID); quantities[held.ItemID] > 0 {
-			parts = append(parts, stackBurn{itemID, a.stacks[itemID].version, quantities[held.ItemID]})
-		}
-	}
-	return parts
+	return selected
 }
 
 // omitUnopenedContents returns items without those in a container that is unchanged since it arrived, which may be a courier's package.
@@ -118,13 +134,26 @@ func sumBurns(parts []stackBurn) map[uint64]int64 {
 
 // addContentMoves moves those of items to the top level whose container parts deletes.
 func (b *transactionBuilder) addContentMoves(items []*meridianv1.Item, parts []stackBurn) {
-	burnedQuantities, isDeleted := sumBurns(parts), map[uint64]bool{}
+	burnedQuantities, contents := sumBurns(parts), map[uint64][]*meridianv1.Item{}
 	for _, item := range items {
-		isDeleted[item.Id] = burnedQuantities[item.Id] == item.Quantity
+		contents[item.ContainerId] = append(contents[item.ContainerId], item)
 	}
-	for _, item := range items {
-		if isDeleted[item.ContainerId] && b.hasRoom() {
-			b.MoveItem(b.account, item.Id, client.Destination{Account: b.account})
+	// visitItem returns the number of items that remain in item, with itself. If isMoved, that is within the limit of one transaction.
+	var visitItem func(item *meridianv1.Item, isMoved bool) int
+	visitItem = func(item *meridianv1.Item, isMoved bool) int {
+		isDeleted, itemCount := burnedQuantities[item.Id] == item.Quantity, 1
+		for _, content := range contents[item.Id] {
+			contentCount := visitItem(content, isMoved || isDeleted)
+			if isDeleted || isMoved && itemCount+contentCount > command.MaxTransactionItemCount {
+				b.reserveOperation(contentCount).MoveItem(b.account, content.Id, client.Destination{Account: b.account})
+				b.recordChange(content.Id)
+			} else {
+				itemCount += contentCount
+			}
 		}
+		return itemCount
+	}
+	for _, item := range contents[0] {
+		visitItem(item, false)
 	}
 }

@@ -3,6 +3,7 @@ package correction
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -15,56 +16,83 @@ import (
 // maxOperationCount also bounds the preconditions, of which each burn has one.
 const maxOperationCount = min(command.MaxOperationCount, command.MaxPreconditionCount)
 
-// transactionBuilder builds the next transaction of a step.
+// maxRoundTransactionCount bounds the transactions that one round builds for the restorations of a step, which a low max_stack can make very many.
+const maxRoundTransactionCount = 256
+
+// transactionBuilder builds the transactions of a step.
 type transactionBuilder struct {
-	*client.Transaction
-	account uint64
-	// isTruncated is true if an operation did not fit, so that another transaction must follow.
+	account      uint64
+	transactions []*client.Transaction
+	// movedItemCount counts the items that the last transaction moves, contents included.
+	movedItemCount int
+	// changes has, for each item, the indexes of the transactions that raise its version.
+	changes map[uint64][]int
+	// isTruncated is true if another round must follow.
 	isTruncated bool
 }
 
-func (b *transactionBuilder) hasRoom() bool {
-	b.isTruncated = b.isTruncated || b.OperationCount() == maxOperationCount
-	return !b.isTruncated
+// reserveOperation returns the transaction for an operation that moves movedItemCount items.
+func (b *transactionBuilder) reserveOperation(movedItemCount int) *client.Transaction {
+	b.movedItemCount += movedItemCount
+	if last := len(b.transactions) - 1; last < 0 || b.transactions[last].OperationCount() == maxOperationCount || b.movedItemCount > command.MaxTransactionItemCount {
+		b.transactions, b.movedItemCount = append(b.transactions, client.NewTransaction(client.Party{Account: b.account}, kindCorrection)), movedItemCount
+	}
+	return b.transactions[len(b.transactions)-1]
 }
 
-// sendCorrection sends as much of step as one transaction holds, and finishes pending if that is all.
+// recordChange records that the last transaction raises the version of itemID.
+func (b *transactionBuilder) recordChange(itemID uint64) {
+	b.changes[itemID] = slices.Compact(append(b.changes[itemID], len(b.transactions)-1))
+}
+
+// countEarlierChanges returns by how much the transactions before the last raise the version of itemID.
+func (b *transactionBuilder) countEarlierChanges(itemID uint64) uint64 {
+	count, _ := slices.BinarySearch(b.changes[itemID], len(b.transactions)-1)
+	return uint64(count)
+}
+
+// sendCorrection sends the transactions of step in order, and finishes pending if all of them commit.
 func (a *applier) sendCorrection(ctx context.Context, pending *task, step Step) error {
-	isInBook := func(held Holding) bool { return held.ItemID == 0 }
-	if pending.failureCount == 0 && slices.ContainsFunc(step.Burns, func(burn Burn) bool { return slices.ContainsFunc(burn.Holdings, isInBook) }) {
-		return errNewOrder
-	}
-	b := &transactionBuilder{Transaction: client.NewTransaction(client.Party{Account: pending.account}, kindCorrection), account: pending.account}
+	b := &transactionBuilder{account: pending.account, changes: map[uint64][]int{}}
 	if err := a.addBurns(ctx, b, pending, step); err != nil {
 		return err
 	}
-	a.addMints(b, step)
-	if b.OperationCount() == 0 {
-		pending.isFinished = true
-		return nil
+	pending.omission = nil
+	if err := a.addWalletChanges(ctx, b, pending, step); err != nil {
+		return err
 	}
-	var index int
+	a.addRestorations(b, pending, step)
+	var firstIndex int
 	if earlier := a.corrections[pending.account]; earlier != nil {
-		index = earlier.transactionCount
+		firstIndex = earlier.transactionCount
 	}
+	for index, transaction := range b.transactions {
+		transaction.SetMetadata(a.encodeMetadata(a.planTimestamp, index == len(b.transactions)-1 && !b.isTruncated))
+		if isCommitted, err := a.sendTransaction(ctx, pending, transaction.Request(), firstIndex+index); !isCommitted {
+			return err
+		}
+		pending.hasCommit = true
+	}
+	pending.isFinished = !b.isTruncated
+	return nil
+}
+
+// sendTransaction sends request as the ticket's correction with index of the account. It does not commit if a concurrent call has used that index.
+func (a *applier) sendTransaction(ctx context.Context, pending *task, request *meridianv1.Request, index int) (isCommitted bool, _ error) {
 	// No tickets.ID has lower case, so these request IDs differ from those of every compensation.
 	seed := tickets.ID(fmt.Sprintf("%s:%d:%s", kindCorrection, index, a.ticket))
 	state, err := idempotency.Key{Actor: pending.account, Kind: kindCorrection, MakeRequestID: seed.MakeRequestID}.FindState(ctx, a.ledger)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if state.Record != nil {
-		return a.checkConcurrentCorrection(pending, state.Record)
+		return false, a.checkConcurrentCorrection(pending, state.Record)
 	}
-	request := b.SetMetadata(a.encodeMetadata(a.planTimestamp, !b.isTruncated)).Request()
 	request.GetAction().RequestId = state.RequestID
-	switch _, err = a.ledger.Call(ctx, request); {
-	case err == nil:
-		pending.hasCommit, pending.isFinished = true, !b.isTruncated
-	case client.GetCode(err) != meridianv1.Code_CODE_REQUEST_ID_CONFLICT:
-		return fmt.Errorf("correct account %d: %w", pending.account, err)
+	if _, err = a.ledger.Call(ctx, request); err != nil && client.GetCode(err) != meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
+		return false, fmt.Errorf("correct account %d: %w", pending.account, err)
 	}
-	return nil
+	return err == nil, nil
 }
 
 // checkConcurrentCorrection fails unless the next round will find record, which has used the request ID, as a correction in the feed.
@@ -75,24 +103,45 @@ func (a *applier) checkConcurrentCorrection(pending *task, record *meridianv1.Tr
 	return nil
 }
 
-// addMints adds the changes of the wallets, and the restorations in stacks that the catalog allows.
-func (a *applier) addMints(b *transactionBuilder, step Step) {
+// addWalletChanges adds the chargebacks, and as much of each refund as the catalog and, after a rejection, the wallet allow.
+func (a *applier) addWalletChanges(ctx context.Context, b *transactionBuilder, pending *task, step Step) error {
 	for _, wallet := range step.Wallets {
-		switch {
-		case !b.hasRoom():
-		case wallet.Amount > 0:
-			b.MintMoney(b.account, wallet.Currency, wallet.Amount)
-		default:
-			b.BurnMoneyUpTo(b.account, wallet.Currency, -wallet.Amount)
+		amount := wallet.Amount
+		if amount > 0 && !a.findCurrencyRule(wallet.Currency).IsDefined {
+			amount, pending.omission = 0, fmt.Errorf("the refund to account %d stays due: the catalog lacks currency %d", b.account, wallet.Currency)
+		} else if amount > 0 && pending.failureCount > 0 {
+			balance, err := a.ledger.GetBalance(ctx, b.account, wallet.Currency)
+			if err != nil {
+				return fmt.Errorf("read the balance of account %d: %w", b.account, err)
+			}
+			if amount > math.MaxInt64-balance {
+				amount, pending.omission = math.MaxInt64-balance, fmt.Errorf("a part of the refund to account %d stays due: its wallet of currency %d is full", b.account, wallet.Currency)
+			}
+		}
+		if amount > 0 {
+			b.reserveOperation(0).MintMoney(b.account, wallet.Currency, amount)
+		} else if amount < 0 {
+			b.reserveOperation(0).BurnMoneyUpTo(b.account, wallet.Currency, -amount)
 		}
 	}
+	return nil
+}
+
+// addRestorations adds the restorations, in stacks that the catalog allows.
+func (a *applier) addRestorations(b *transactionBuilder, pending *task, step Step) {
+	maxTransactionCount := len(b.transactions) + maxRoundTransactionCount
 	for _, restoration := range step.Restorations {
-		maxStack := restoration.Quantity
-		if a.rules != nil {
-			maxStack = a.rules.FindItemRule(restoration.ItemType).MaxStack
+		rule := a.findItemRule(restoration.ItemType)
+		if !rule.IsDefined {
+			pending.omission = fmt.Errorf("a restoration to account %d stays due: the catalog lacks item type %d", b.account, restoration.ItemType)
+			continue
 		}
-		for remaining := restoration.Quantity; remaining > 0 && b.hasRoom(); remaining -= min(remaining, maxStack) {
-			b.MintItem(client.Stack{Type: restoration.ItemType, Quantity: min(remaining, maxStack), Attributes: restoration.Attributes}, client.Destination{Account: b.account})
+		for remaining := restoration.Quantity; remaining > 0; remaining -= min(remaining, rule.MaxStack) {
+			if b.isTruncated = len(b.transactions) == maxTransactionCount; b.isTruncated {
+				return
+			}
+			restored := client.Stack{Type: restoration.ItemType, Quantity: min(remaining, rule.MaxStack), Attributes: restoration.Attributes}
+			b.reserveOperation(0).MintItem(restored, client.Destination{Account: b.account})
 		}
 	}
 }

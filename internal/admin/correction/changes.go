@@ -34,6 +34,10 @@ func parseMetadata(record *meridianv1.TransactionRecord, kind string) (parsed me
 	}
 	stored := new(metadata)
 	err := json.Unmarshal(record.Metadata, stored)
+	// Releases up to 57a4dd7e stored kinds that no transaction can have, and that no later selection could include.
+	for _, kinds := range []*[]string{&stored.Selection.Kinds, &stored.Selection.CraftKinds} {
+		*kinds = slices.DeleteFunc(*kinds, isInvalidKind)
+	}
 	return *stored, err == nil && stored.Selection.StartTimestamp != 0
 }
 
@@ -75,7 +79,9 @@ func (c changes) getAmount(key changeKey) int64 {
 // accountCorrections is what the corrections of the trace's ticket have done to one account.
 type accountCorrections struct {
 	transactionCount int
-	total            changes
+	// lastPosition is that of the last correction, and positionBeforeCatalog that of the last one before the latest catalog.
+	lastPosition, positionBeforeCatalog position
+	total                               changes
 	// byPlan and completedPlans are indexed by the plan's timestamp.
 	byPlan         map[int64]changes
 	completedPlans map[int64]bool
@@ -114,6 +120,7 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 
 func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
 	applied := getOrCreate(t.corrections, edit.record.Actor)
+	applied.lastPosition = getPosition(edit.record)
 	if applied.transactionCount++; applied.total == nil {
 		applied.total, applied.byPlan, applied.completedPlans = changes{}, map[int64]changes{}, map[int64]bool{}
 	}
@@ -151,134 +158,6 @@ func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored me
 			return err
 		}
 		addChange(changeKey{changeRestoration, burned.itemType, attributes}, faultyQuantity-burned.quantity)
-	}
-	return nil
-}
-
-// reversal computes what is due to each account, from the units that are burned or will be, back to their mints.
-type reversal struct {
-	*trace
-	// undone counts the units of each origin whose past is to be reversed.
-	undone map[*origin]*big.Int
-	due    map[uint64]changes
-	// restorations await the attributes of their items.
-	restorations []restoration
-}
-
-// restoration is restoredQuantity clean units of an input of the craft at position.
-type restoration struct {
-	input
-	restoredQuantity *big.Int
-	position         position
-}
-
-func (r *reversal) addChange(account uint64, key changeKey, amount *big.Int) {
-	if r.due[account] == nil {
-		r.due[account] = changes{}
-	}
-	r.due[account].addAmount(key, amount)
-}
-
-func (r *reversal) addMoney(wallet walletKey, amount *big.Int) {
-	r.addChange(wallet.account, changeKey{changeType: changeWallet, asset: wallet.currency}, amount)
-}
-
-func (r *reversal) undoUnits(source *origin, quantity *big.Int) {
-	total := getOrCreate(r.undone, source)
-	total.Add(total, quantity)
-}
-
-// computeDueChanges returns the changes that complete the correction: all that it needs, minus what the ticket has applied.
-func (t *trace) computeDueChanges(ctx context.Context) (map[uint64]changes, error) {
-	if err := t.checkSharedCrafts(ctx); err != nil {
-		return nil, err
-	}
-	t.propagateDeferrals()
-	r := reversal{trace: t, undone: map[*origin]*big.Int{}, due: map[uint64]changes{}}
-	t.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
-		r.addChange(account, changeKey{changeType: changeBurn, asset: itemType}, big.NewInt(held.Quantity))
-		for _, faulty := range units.lots {
-			r.undoUnits(faulty.origin, big.NewInt(faulty.quantity))
-		}
-	})
-	for _, source := range slices.Backward(t.derivedOrigins) {
-		quantity := &source.correctedQuantity
-		if held := r.undone[source]; held != nil {
-			quantity = held.Add(held, quantity)
-		}
-		if source.sale != nil {
-			r.reverseSale(source.sale, quantity)
-		} else if !source.isDeferredVendorSale() {
-			r.reverseCraft(source.craft, quantity)
-		}
-	}
-	if err := r.addRestorations(ctx); err != nil {
-		return nil, err
-	}
-	for wallet, amount := range t.mintedMoney {
-		r.addMoney(wallet, new(big.Int).Neg(amount))
-	}
-	for account, applied := range t.corrections {
-		for key, amount := range applied.total {
-			if key.changeType != changeBurn {
-				r.addChange(account, key, new(big.Int).Neg(amount))
-			}
-		}
-	}
-	return r.due, nil
-}
-
-// reverseSale refunds the buyer of quantity units, and charges the seller's proceeds back.
-func (r *reversal) reverseSale(sold *sale, quantity *big.Int) {
-	if quantity.Sign() == 0 {
-		return
-	}
-	r.undoUnits(sold.previous, quantity)
-	r.addMoney(walletKey{sold.buyer, sold.currency}, getShare(sold.value, quantity, big.NewInt(sold.quantity)))
-	r.addMoney(walletKey{sold.seller, sold.currency}, getShare(sold.fee-sold.value, quantity, big.NewInt(sold.quantity)))
-}
-
-// reverseCraft reverses the share of made that quantity is of its outputs. Without outputs, it reverses the faulty share of its inputs.
-func (r *reversal) reverseCraft(made *craft, quantity *big.Int) {
-	total := &made.outputQuantity
-	if total.Sign() == 0 {
-		quantity, total = new(big.Int), new(big.Int)
-		for _, burned := range made.inputs {
-			addInt64(quantity, burned.getFaultyQuantity())
-			addInt64(total, burned.quantity)
-		}
-	}
-	for _, change := range made.moneyChanges {
-		r.addMoney(change.walletKey, getShare(-change.amount, quantity, total))
-	}
-	hasOutputs := total == &made.outputQuantity
-	if !hasOutputs {
-		quantity = total
-	}
-	for _, burned := range made.inputs {
-		for _, faulty := range burned.lots {
-			r.undoUnits(faulty.origin, getShare(faulty.quantity, quantity, total))
-		}
-		if restored := getShare(burned.quantity-burned.getFaultyQuantity(), quantity, total); hasOutputs && restored.Sign() > 0 {
-			r.restorations = append(r.restorations, restoration{burned, restored, made.position})
-		}
-	}
-}
-
-func (r *reversal) addRestorations(ctx context.Context) error {
-	var itemIDs []uint64
-	for _, restored := range r.restorations {
-		itemIDs = append(itemIDs, restored.itemID)
-	}
-	if err := r.loadAttributes(ctx, itemIDs); err != nil {
-		return err
-	}
-	for _, restored := range r.restorations {
-		attributes, err := r.findAttributes(restored.itemID, restored.position)
-		if err != nil {
-			return err
-		}
-		r.addChange(restored.account, changeKey{changeRestoration, restored.itemType, attributes}, restored.restoredQuantity)
 	}
 	return nil
 }

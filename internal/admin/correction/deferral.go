@@ -2,33 +2,25 @@ package correction
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
-
-	"github.com/dovetailforge/meridian/internal/admin/tickets"
 )
 
-// Deferral is faulty units that are due, and that no step corrects because that would cost a player clean assets.
+// Deferral is faulty units or money that are due, and that no step corrects because that would cost a player clean assets.
 type Deferral struct {
-	Account  ID     `json:"account"`
-	ItemType uint32 `json:"item_type"`
+	Account ID `json:"account"`
+	// One of ItemType and Currency is set. For money, Quantity is the amount.
+	ItemType uint32 `json:"item_type,omitempty"`
+	Currency uint32 `json:"currency,omitempty"`
 	Holding
 	Reason string `json:"reason"`
 }
 
-// findDeferralReason returns why the faulty units of held must stay untouched, or "".
-func (t *trace) findDeferralReason(held Holding, units *holding) string {
-	if contractID := t.contractIDs[uint64(held.ItemID)]; contractID != 0 {
-		return fmt.Sprintf("contract %d is open; plan again after it has ended", contractID)
-	}
-	return units.findDeferralReason()
-}
-
+// findDeferralReason returns why the faulty units of h must stay untouched, or "".
 func (h *holding) findDeferralReason() (reason string) {
 	for _, faulty := range h.lots {
-		reason = cmp.Or(reason, faulty.origin.deferralReason)
+		reason = cmp.Or(reason, faulty.origin.deferralReason, faulty.origin.catalogReason)
 	}
 	return reason
 }
@@ -36,97 +28,102 @@ func (h *holding) findDeferralReason() (reason string) {
 // visitCorrectableHoldings is visitHoldings without the deferred ones.
 func (t *trace) visitCorrectableHoldings(visit func(held Holding, account uint64, itemType uint32, units *holding)) {
 	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
-		if t.findDeferralReason(held, units) == "" {
+		if units.findDeferralReason() == "" {
 			visit(held, account, itemType, units)
 		}
 	})
 }
 
-// listDeferrals returns the deferred holdings, and the faulty inputs of the crafts that are shared, or deferred and without outputs.
-func (t *trace) listDeferrals() (deferrals []Deferral) {
+// listDeferrals returns the deferred holdings and money, and the faulty inputs of the crafts that are shared, or deferred sales to a vendor.
+func (t *trace) listDeferrals() []Deferral {
+	deferrals := slices.Clone(t.deferredMoney)
 	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
-		if reason := t.findDeferralReason(held, units); reason != "" {
-			deferrals = append(deferrals, Deferral{ID(account), itemType, held, reason})
+		if reason := units.findDeferralReason(); reason != "" {
+			deferrals = append(deferrals, Deferral{Account: ID(account), ItemType: itemType, Holding: held, Reason: reason})
 		}
 	})
-	for _, source := range t.derivedOrigins {
-		if source.craft == nil || !source.craft.isShared && !source.isDeferredVendorSale() {
-			continue
-		}
-		for _, burned := range source.craft.inputs {
-			if quantity := burned.getFaultyQuantity(); quantity > 0 {
-				held := Holding{ItemID: ID(burned.itemID), Quantity: quantity}
-				deferrals = append(deferrals, Deferral{ID(burned.account), burned.itemType, held, "input of a craft; " + source.deferralReason})
-			}
+	for _, source := range t.origins {
+		if reason := cmp.Or(source.deferralReason, source.catalogReason); source.craft != nil && reason != "" {
+			deferrals = source.craft.appendDeferrals(deferrals, reason, source.undoneQuantity.Sign() != 0)
 		}
 	}
-	slices.SortFunc(deferrals, func(left, right Deferral) int {
+	slices.SortStableFunc(deferrals, func(left, right Deferral) int {
 		return cmp.Or(cmp.Compare(left.Account, right.Account), cmp.Compare(left.ItemID, right.ItemID), cmp.Compare(left.OrderID, right.OrderID))
 	})
 	return deferrals
 }
 
-func (o *origin) isDeferredVendorSale() bool {
-	return o.deferralReason != "" && o.craft != nil && o.craft.outputQuantity.Sign() == 0
+// appendDeferrals appends what the deferred holdings do not show of a deferred craft. isReversed is true if it was corrected before the deferral.
+func (c *craft) appendDeferrals(deferrals []Deferral, reason string, isReversed bool) []Deferral {
+	for _, burned := range c.inputs {
+		if quantity := burned.getFaultyQuantity(); quantity > 0 && (c.isShared || c.isVendorSale) {
+			held := Holding{ItemID: ID(burned.itemID), Quantity: quantity}
+			deferrals = append(deferrals, Deferral{Account: ID(burned.account), ItemType: burned.itemType, Holding: held, Reason: "input of a craft; " + reason})
+		}
+	}
+	if c.isVendorSale || isReversed {
+		return deferrals
+	}
+	for _, minted := range c.mintedMoney {
+		amount := Holding{Quantity: math.MaxInt64}
+		if minted.amount.IsInt64() {
+			amount.Quantity = minted.amount.Int64()
+		}
+		deferrals = append(deferrals, Deferral{Account: ID(minted.account), Currency: minted.currency, Holding: amount, Reason: reason})
+	}
+	return deferrals
 }
 
-// propagateDeferrals defers each origin that derives from a deferred one.
-func (t *trace) propagateDeferrals() {
-	for _, source := range t.derivedOrigins {
-		if source.sale != nil {
-			source.deferralReason = cmp.Or(source.deferralReason, source.sale.previous.deferralReason)
-			continue
+// propagateDeferrals sets the reasons of each origin, from its own and from those that it derives from. craftReasons has further ones.
+func (t *trace) propagateDeferrals(craftReasons map[*craft]string) {
+	for _, source := range t.origins {
+		source.deferralReason, source.catalogReason = cmp.Or(source.permanentReason, craftReasons[source.craft]), ""
+		if source.contract != nil {
+			source.deferralReason = cmp.Or(source.deferralReason, source.contract.deferralReason)
 		}
-		for _, burned := range source.craft.inputs {
-			source.deferralReason = cmp.Or(source.deferralReason, burned.findDeferralReason())
+		if source.transfer != nil {
+			source.catalogReason = t.findRetiredCurrency(source.transfer.moneyChanges)
+		}
+		if source.previous != nil {
+			source.inheritReasons(source.previous)
+		}
+		if source.craft != nil {
+			t.propagateToCraft(source)
 		}
 	}
 }
 
-// recordTicket keeps the selection of a registration, or of a correction whose registration precedes the trace.
-func (t *trace) recordTicket(stored metadata, isRegistration bool) {
-	if stored.Ticket == t.ticket {
-		own := t.selection.makeStoredSelection()
-		t.isRegistered = t.isRegistered || stored.Selection.includes(&own)
-	} else if isRegistration || t.otherTraces[stored.Ticket] == nil {
-		selection := stored.Selection.Selection
-		if stored.Selection.HasItemHash {
-			// The list is unknown, so any item may be faulty.
-			selection.ItemIDs, selection.Currencies = nil, nil
+func (o *origin) inheritReasons(earlier *origin) {
+	o.deferralReason, o.catalogReason = cmp.Or(o.deferralReason, earlier.deferralReason), cmp.Or(o.catalogReason, earlier.catalogReason)
+}
+
+func (t *trace) propagateToCraft(source *origin) {
+	made := source.craft
+	source.catalogReason = t.findRetiredCurrency(made.moneyChanges)
+	for _, burned := range made.inputs {
+		if !made.isVendorSale && hasCleanUnits(burned) && !t.findItemRule(burned.itemType).IsDefined {
+			source.catalogReason = fmt.Sprintf("the catalog lacks item type %d, an input of transaction %d to restore", burned.itemType, made.position.transactionID)
 		}
-		t.otherTraces[stored.Ticket] = newEmptyTrace(t.ledger, stored.Ticket, selection)
-		t.otherTraces[stored.Ticket].isAuxiliary = true
+		for _, faulty := range burned.lots {
+			source.inheritReasons(faulty.origin)
+		}
+	}
+	// No burn shows that a craft without outputs is reversed. A catalog must not undo that, so it defers only those that no correction
+	// of the account has followed under an earlier catalog.
+	if made.outputQuantity.Sign() == 0 && slices.ContainsFunc(made.mintedMoney, func(minted moneyChange) bool {
+		applied := t.corrections[minted.account]
+		return applied != nil && applied.positionBeforeCatalog.isAfter(made.position)
+	}) {
+		source.catalogReason = ""
 	}
 }
 
-// checkSharedCrafts fails if a craft has faulty units of this ticket and of another, since each would restore the other's inputs
-// as clean ones. If this selection is registered too, neither ticket can be widened to both, so the craft is deferred instead.
-func (t *trace) checkSharedCrafts(ctx context.Context) error {
-	if len(t.conversions) == 0 {
-		return nil
-	}
-	for _, ticket := range slices.Sorted(maps.Keys(t.otherTraces)) {
-		if err := t.compareCrafts(ctx, ticket); err != nil {
-			return err
+// findRetiredCurrency returns a reason if the reversal of moneyChanges would mint a currency that the catalog lacks.
+func (t *trace) findRetiredCurrency(moneyChanges []moneyChange) string {
+	for _, change := range moneyChanges {
+		if change.amount.Sign() < 0 && !t.findCurrencyRule(change.currency).IsDefined {
+			return fmt.Sprintf("the catalog lacks currency %d, which is to be refunded", change.currency)
 		}
 	}
-	return nil
-}
-
-func (t *trace) compareCrafts(ctx context.Context, ticket tickets.ID) error {
-	other := t.otherTraces[ticket]
-	if err := other.catchUp(ctx, func(int64) {}); err != nil {
-		return fmt.Errorf("trace ticket %q for shared crafts: %w", ticket, err)
-	}
-	for shared, own := range t.conversions {
-		switch otherOrigin, isShared := other.conversions[shared]; {
-		case !isShared || own == nil && otherOrigin == nil:
-		case !t.isRegistered:
-			return fmt.Errorf("transaction %d is a craft with faulty units of this selection and of ticket %q: widen the flags of that ticket to both incidents, and use it instead",
-				shared.transactionID, ticket)
-		case own != nil:
-			own.craft.isShared, own.deferralReason = true, fmt.Sprintf("transaction %d also has faulty units of ticket %q", shared.transactionID, ticket)
-		}
-	}
-	return nil
+	return ""
 }

@@ -15,18 +15,6 @@ func (c *testCase) getEscrow() contract.Escrow {
 	return contract.Escrow{Account: c.first + 5, ContractType: c.ore + 5}
 }
 
-func (c *testCase) findItem(account, itemID uint64) *meridianv1.Item {
-	items := c.listItems(account)
-	return items[slices.IndexFunc(items, func(item *meridianv1.Item) bool { return item.Id == itemID })]
-}
-
-// commitStep commits a step of a contract, and returns the IDs that it has created.
-func (c *testCase) commitStep(step *client.Transaction, err error) []uint64 {
-	c.Helper()
-	c.requireNoError(err)
-	return c.call(step.Request()).Action.CreatedItemIds
-}
-
 func readContract[T contract.Terms](c *testCase, contractID uint64) *contract.Contract[T] {
 	c.Helper()
 	open, err := contract.Read[T](c.Context(), c.operator, c.getEscrow(), contractID)
@@ -177,9 +165,7 @@ func checkSharedCraftIsRefused(c *testCase) {
 func checkLaterSharedCraftIsDeferred(c *testCase) {
 	inputs, oreSelection := c.mintTwoIncidents()
 	for ticket, selection := range map[string]Selection{c.Name(): c.selection, "later-shared-craft": oreSelection} {
-		registered, err := newTrace(c.operator, ticket, selection)
-		c.requireNoError(err)
-		c.requireNoError((&applier{trace: registered}).registerSelection(c.Context()))
+		c.registerTicket(ticket, selection)
 	}
 	c.craftShip(inputs...)
 	c.expectDeferrals(2, "also has faulty units of ticket")

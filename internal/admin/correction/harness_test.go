@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -33,10 +34,12 @@ func (w *testWorld) requireNoError(err error) {
 	}
 }
 
-func (w *testWorld) dialRole(role string) *client.Client {
+func (w *testWorld) dialRole(role string) *client.Client { return w.dialRecordedRole(role, nil) }
+
+func (w *testWorld) dialRecordedRole(role string, recorder *client.Recorder) *client.Client {
 	credentials, err := w.cluster.LoadCredentials(role)
 	w.requireNoError(err)
-	ledger, err := client.Dial(w.Context(), client.Options{Credentials: credentials})
+	ledger, err := client.Dial(w.Context(), client.Options{Credentials: credentials, Recorder: recorder})
 	w.requireNoError(err)
 	w.Cleanup(ledger.Close)
 	return ledger
@@ -137,4 +140,33 @@ func (p *Plan) findBalance(itemType uint32) Balance {
 		}
 	}
 	return Balance{}
+}
+
+func (w *testWorld) findItem(account, itemID uint64) *meridianv1.Item {
+	items := w.listItems(account)
+	return items[slices.IndexFunc(items, func(item *meridianv1.Item) bool { return item.Id == itemID })]
+}
+
+// commitStep commits a step of a contract, and returns the IDs that it has created.
+func (w *testWorld) commitStep(step *client.Transaction, err error) []uint64 {
+	w.Helper()
+	w.requireNoError(err)
+	return w.call(step.Request()).Action.CreatedItemIds
+}
+
+func (w *testWorld) registerTicket(ticket string, selection Selection) {
+	registered, err := newTrace(w.operator, ticket, selection)
+	w.requireNoError(err)
+	w.requireNoError((&applier{trace: registered}).registerSelection(w.Context()))
+}
+
+// closeOrders returns once none of accounts has an open order or a payable.
+func (w *testWorld) closeOrders(accounts ...uint64) {
+	for _, account := range accounts {
+		listing := &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: account}}}
+		for books := w.call(listing).Orders.Books; len(books) > 0; books = w.call(listing).Orders.Books {
+			cancellation := &meridianv1.CancelOrders{Market: books[0].Book.Market, Commodity: books[0].Book.Commodity, All: true}
+			w.call(client.NewAction(client.Party{Account: account}, &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: cancellation}}))
+		}
+	}
 }

@@ -5,33 +5,53 @@ import (
 	"slices"
 )
 
-// origin is the last event in the past of some faulty units that a correction must undo: a sale, a craft, or with neither their mint.
+// origin is the last event in the past of some faulty units. With neither transfer nor craft, it is their mint if it has a holder, and
+// otherwise only defers them.
 type origin struct {
-	sale  *sale
-	craft *craft
+	// previous is nil for a faulty mint and for a craft. The mint of a craft's output refers to the craft.
+	previous *origin
+	transfer *transfer
+	craft    *craft
+	contract *contractState
+	// holder has received the units in a mint, or in a transfer from sender.
+	holder holderKey
+	sender uint64
 	// correctedQuantity counts the units with this origin that the ticket's earlier corrections have burned.
 	correctedQuantity big.Int
-	// deferralReason, unless it is empty, says why no step may burn these units.
-	deferralReason string
+	// permanentReason, unless it is empty, says why no step may ever burn these units. isContested is true if another ticket may own them.
+	permanentReason string
+	isContested     bool
+
+	// Each reversal sets the remaining fields again.
+	// deferralReason says why no step may burn these units now, and catalogReason why the catalog prevents a refund for them.
+	deferralReason, catalogReason string
+	// undoneQuantity counts the units whose past is to be reversed. hasCorrectedUnits is true if some of them are burned already.
+	undoneQuantity    big.Rat
+	hasCorrectedUnits bool
 }
 
-// sale is a fill or a trade of quantity units, of which some were faulty.
-type sale struct {
-	previous      *origin
-	seller, buyer uint64
-	currency      uint32
-	// The buyer paid value, and the seller got that minus fee.
-	quantity, value, fee int64
+// transfer is a fill, or a transaction that has sent faulty units to other accounts.
+type transfer struct {
+	position position
+	// orderID is the resting order of a fill.
+	orderID uint64
+	// moneyChanges is the price of quantity units and its fees. It is empty for a gift.
+	moneyChanges []moneyChange
+	quantity     int64
 }
 
 // craft is a transaction that made items or money from faulty units, or whose outputs are faulty mints.
 type craft struct {
-	inputs []input
-	// moneyChanges has its mints as positive amounts, and its burns as negative ones.
+	position     position
+	inputs       []input
 	moneyChanges []moneyChange
 	// outputQuantity is 0 if it minted only money, as a sale to a vendor does.
 	outputQuantity big.Int
-	position       position
+	// mintedMoney has the gross mints of money. isVendorSale is true if it minted only money, and none that the selection has.
+	mintedMoney  []moneyChange
+	isVendorSale bool
+	// hasMixedOutputs is true if the outputs differ in type or attributes, or are both items and money.
+	hasMixedOutputs bool
 	// isShared is true if another ticket has faulty units in it too.
 	isShared bool
 }
@@ -43,9 +63,10 @@ type input struct {
 	itemType        uint32
 }
 
+// moneyChange is the signed change of a wallet in one transaction.
 type moneyChange struct {
 	walletKey
-	amount int64
+	amount *big.Int
 }
 
 type walletKey struct {
@@ -107,10 +128,10 @@ func (h *holding) takeParts(quantity, faultyQuantity int64) holding {
 	return taken
 }
 
-// getShare returns amount * numerator / denominator, rounded toward 0. numerator is at most denominator.
-func getShare(amount int64, numerator, denominator *big.Int) *big.Int {
-	share := new(big.Int).Mul(big.NewInt(amount), numerator)
-	return share.Quo(share, denominator)
+// getShare returns amount * share, rounded toward 0.
+func getShare(amount *big.Int, share *big.Rat) *big.Int {
+	product := new(big.Int).Mul(amount, share.Num())
+	return product.Quo(product, share.Denom())
 }
 
 func addInt64(total *big.Int, amount int64) { total.Add(total, big.NewInt(amount)) }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 
 // The first half of the players use pureOre, of which every unit is faulty and none is consumed. So a correction must
@@ -34,6 +37,9 @@ const (
 type incident struct {
 	*testWorld
 	session *client.Session
+	// recordedClients write to the file at recordPath.
+	recordedClients []*client.Client
+	recordPath      string
 	// epochs is indexed by account.
 	epochs           [playerCount + 1]atomic.Uint64
 	consumedQuantity atomic.Int64
@@ -62,9 +68,15 @@ func (s *incident) checkOut(ctx context.Context, account uint64) {
 
 // startIncident sets up the players, who are online, and returns the selection of the faulty mints.
 func startIncident(t *testing.T) (*incident, Selection) {
-	s := &incident{testWorld: startWorld(t)}
-	var err error
-	s.session, err = s.dialRole("instance").OpenSession(t.Context(), client.SessionOptions{Location: 1000, Timeout: time.Minute})
+	s := &incident{testWorld: startWorld(t), recordPath: filepath.Join(t.TempDir(), "incident.record")}
+	recordFile, err := os.Create(s.recordPath)
+	s.requireNoError(err)
+	t.Cleanup(func() { recordFile.Close() })
+	recorder := client.NewRecorder(recordFile)
+	instance, faulty := s.dialRecordedRole("instance", recorder), s.dialRecordedRole("service", recorder)
+	s.operator = s.dialRecordedRole("operator", recorder)
+	s.recordedClients = []*client.Client{instance, faulty, s.operator}
+	s.session, err = instance.OpenSession(t.Context(), client.SessionOptions{Location: 1000, Timeout: time.Minute})
 	s.requireNoError(err)
 	for market := range uint32(2) {
 		// A fee's share of a fill is rounded, so only a book without fees returns to the exact balances.
@@ -84,7 +96,6 @@ func startIncident(t *testing.T) (*incident, Selection) {
 		s.checkOut(t.Context(), account)
 	}
 	var mints sync.WaitGroup
-	faulty := s.dialRole("service")
 	for index := range uint64(faultyMintCount) {
 		mints.Go(func() {
 			account := 1 + index%playerCount
@@ -214,26 +225,15 @@ func (s *incident) placeRestingOrder() {
 	s.Fatalf("no player can offer item type %d: %v", pureOre, err)
 }
 
-// closeOrders returns once no player has an open order or a payable.
-func (s *incident) closeOrders() {
-	for account := uint64(1); account <= playerCount; account++ {
-		listing := &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: account}}}
-		for books := s.call(listing).Orders.Books; len(books) > 0; books = s.call(listing).Orders.Books {
-			cancellation := &meridianv1.CancelOrders{Market: books[0].Book.Market, Commodity: books[0].Book.Commodity, All: true}
-			s.call(client.NewAction(client.Party{Account: account}, &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: cancellation}}))
-		}
-	}
-}
-
 func TestCorrectionOfAnIncidentWhilePlayersAreOnline(t *testing.T) {
 	s, selection := startIncident(t)
 	s.runPlayers(t.Context(), furtherActionCount)
 	s.placeRestingOrder()
 	plan := s.createPlan("INC-1", selection)
 	supply, pure, mixed := s.auditSupply(), plan.findBalance(pureOre), plan.findBalance(mixedOre)
-	if plan.MintCount != faultyMintCount || pure.Minted != "10000" || mixed.Minted != "10000" || pure.Consumed != "0" || pure.InBooks == "0" ||
+	if plan.MintCount != faultyMintCount || pure.Minted != "10000" || mixed.Minted != "10000" || pure.Consumed != "0" || pure.InBooks == "0" || len(plan.Deferrals) > 0 ||
 		s.parseTotal(pure.InStacks)+s.parseTotal(pure.InBooks) != supply[pureOre] || s.parseTotal(pure.Crafted) != oreCount*supply[pureOre+productOffset] {
-		t.Fatalf("%d mints with the balances %+v, expected %d and every unit of the supply %v", plan.MintCount, plan.Balances, faultyMintCount, supply)
+		t.Fatalf("%d mints with the balances %+v and the deferrals %+v, expected %d, every unit of the supply %v and no deferral", plan.MintCount, plan.Balances, plan.Deferrals, faultyMintCount, supply)
 	}
 
 	// The players go on during the review, and during an interrupted run of the plan and two concurrent ones, which lose a node.
@@ -265,8 +265,22 @@ func TestCorrectionOfAnIncidentWhilePlayersAreOnline(t *testing.T) {
 	if len(result.Failures) > 0 || len(result.Remainder.Steps) > 0 {
 		t.Fatalf("after the second plan, the failures are %v and the steps %+v are due", result.Failures, result.Remainder.Steps)
 	}
-	s.closeOrders()
+	for account := range uint64(playerCount) {
+		s.closeOrders(account + 1)
+	}
 	s.checkCorrectedState(result.Remainder)
+	s.verifyRecord()
+}
+
+// verifyRecord checks every call of the players and of the corrections against the history.
+func (s *incident) verifyRecord() {
+	for _, recorded := range s.recordedClients {
+		recorded.Close()
+	}
+	report, err := checker.Verify(s.Context(), checker.Options{Client: s.dialRole("operator"), RecordPaths: []string{s.recordPath}, NeverUpgraded: true, CompleteRecords: true})
+	if s.requireNoError(err); report.ViolationCount > 0 || report.ExecutedCount < furtherActionCount {
+		s.Fatalf("%d transactions were compared with their requests, with the violations %v", report.ExecutedCount, report.Violations)
+	}
 }
 
 func (s *incident) requireOneCorrectionForEachAccount(startTimestamp int64) {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
@@ -38,7 +41,7 @@ func (t *trace) updateCaches(record *meridianv1.TransactionRecord) {
 		clear(t.quantities)
 	}
 	for index, changed := range record.Effects {
-		if changed.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET {
+		if changed.Type == itemAttributesSet {
 			delete(t.attributes, changed.ItemId)
 		}
 		if changed.ItemType == 0 || t.flows[changed.ItemType] == nil {
@@ -160,8 +163,7 @@ func (t *trace) readAttributeChanges(ctx context.Context, itemID uint64) (found 
 
 func getAttributes(changed *meridianv1.Effect, itemID uint64) (attributes string, isSet bool) {
 	switch changed.Type {
-	case itemMinted, itemFromMarket, meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, itemSplitCreated,
-		meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET:
+	case itemMinted, itemFromMarket, itemReceived, itemSplitCreated, itemAttributesSet:
 		return string(changed.Attributes), changed.ItemId == itemID
 	case meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 		for minted := range effect.ExpandImport(changed) {
@@ -172,4 +174,37 @@ func getAttributes(changed *meridianv1.Effect, itemID uint64) (attributes string
 	default:
 	}
 	return "", false
+}
+
+// loadCatalog reads the latest catalog.
+func (t *trace) loadCatalog(ctx context.Context) error {
+	status, err := t.ledger.GetCatalog(ctx)
+	// A cluster before version 6 refuses the request, and has no catalog.
+	if client.GetCode(err) == meridianv1.Code_CODE_INVALID_ARGUMENT || err == nil && status.Catalog.GetVersion() == t.rules.Version() {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
+	}
+	encoded, err := status.Catalog.MarshalVT()
+	if err == nil {
+		t.rules, err = catalog.Decode(encoded)
+	}
+	return err
+}
+
+// unrestrictedRule applies without a catalog.
+var unrestrictedRule = catalog.Rule{MaxStack: math.MaxInt64, IsDefined: true}
+
+func (t *trace) findItemRule(itemType uint32) catalog.Rule {
+	if t.rules == nil {
+		return unrestrictedRule
+	}
+	return t.rules.FindItemRule(itemType)
+}
+
+func (t *trace) findCurrencyRule(currency uint32) catalog.Rule {
+	if t.rules == nil {
+		return unrestrictedRule
+	}
+	return t.rules.FindCurrencyRule(currency)
 }

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -28,8 +29,12 @@ type Plan struct {
 	// ConsumingKinds has the faulty units that each kind of transaction has consumed.
 	ConsumingKinds map[string]string `json:"consuming_kinds,omitempty"`
 	Steps          []Step            `json:"steps"`
-	// Deferrals is only a report. Apply ignores it.
+	// The remaining fields are only a report. Apply ignores them.
 	Deferrals []Deferral `json:"deferrals,omitempty"`
+	// Warnings names the mints that the selection may have missed.
+	Warnings []string `json:"warnings,omitempty"`
+	// Reversals has the reasons for the steps and for the ticket's earlier corrections, which together are their sum.
+	Reversals []*Reversal `json:"reversals,omitempty"`
 }
 
 // Balance accounts for the faulty units of one item type: Minted plus Produced is the sum of the other totals, which are in decimal.
@@ -113,7 +118,44 @@ func CreatePlan(ctx context.Context, ledger *client.Client, ticket string, selec
 	if err != nil {
 		return nil, err
 	}
-	return t.buildPlan(ctx)
+	plan, err := t.buildCheckedPlan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan.Warnings, err = t.listWarnings(ctx)
+	return plan, err
+}
+
+// buildCheckedPlan returns the plan at the position of the trace, unless checkPlan refuses it.
+func (t *trace) buildCheckedPlan(ctx context.Context) (*Plan, error) {
+	plan, err := t.buildPlan(ctx)
+	if err == nil {
+		err = checkPlan(ctx, t.ledger, plan, t.position.GetTransactionId())
+	}
+	return plan, err
+}
+
+// listWarnings names the parts of the interval in which a credential's mints may have another ID, or none.
+func (t *trace) listWarnings(ctx context.Context) (warnings []string, _ error) {
+	if len(t.selection.CredentialIDs) == 0 {
+		return nil, nil
+	}
+	if t.unattributedCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d transactions with mints are from before cluster version 6 and have no credential ID, so --credential-id omits them", t.unattributedCount))
+	}
+	if t.position.GetRestoreId() == 0 {
+		return warnings, nil
+	}
+	start, startRestoreID := t.selection.StartTimestamp, t.position.GetRestoreId()
+	request := &meridianv1.FeedRequest{StartTimestamp: start, EndTimestamp: start + 1, StopAtPresent: true, SkipImports: true}
+	err := t.ledger.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {
+		startRestoreID = batch.Position.GetRestoreId()
+		return nil
+	})
+	if startRestoreID != t.position.GetRestoreId() {
+		warnings = append(warnings, "the cluster was restored from a backup after --since, and a credential may have had another ID before that: give --credential-id every ID that the history shows for it")
+	}
+	return warnings, err
 }
 
 // visitHoldings calls visit for each stack, order and payable with faulty units, in no order.
@@ -153,13 +195,14 @@ func (t *trace) listHoldings() map[holderKey][]Holding {
 }
 
 func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
-	due, err := t.computeDueChanges(ctx)
+	reversed, err := t.computeReversal(ctx)
 	if err != nil {
 		return nil, err
 	}
+	due := reversed.due
 	plan := &Plan{
 		Ticket: string(t.ticket), Selection: t.selection, Timestamp: t.position.GetTimestamp(), MintCount: t.mintCount, TransactionCount: t.transactionCount,
-		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{}, Deferrals: t.listDeferrals(),
+		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{}, Deferrals: t.listDeferrals(), Reversals: reversed.listReversals(),
 	}
 	holdings := t.listHoldings()
 	for _, account := range slices.Sorted(maps.Keys(due)) {
@@ -167,10 +210,8 @@ func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
 			plan.Steps = append(plan.Steps, step)
 		}
 	}
-	mintedMoney := map[uint32]*big.Int{}
-	for wallet, amount := range t.mintedMoney {
-		total := getOrCreate(mintedMoney, wallet.currency)
-		plan.MintedMoney[wallet.currency] = total.Add(total, amount).String()
+	for currency, amount := range t.mintedMoney {
+		plan.MintedMoney[currency] = amount.String()
 	}
 	for kind, quantity := range t.consumingKinds {
 		plan.ConsumingKinds[kind] = quantity.String()
@@ -232,14 +273,20 @@ func (b *Burn) computeLimit() *big.Int {
 	return b.Quantity.getInt()
 }
 
-// listStackQuantities returns the quantity that the burns list for each item ID.
-func (s *Step) listStackQuantities() map[ID]int64 {
-	quantities := map[ID]int64{}
+// holdingKey identifies a stack or an order. It is the zero value for a payable.
+type holdingKey struct{ itemID, orderID ID }
+
+func (h Holding) getKey() holdingKey { return holdingKey{h.ItemID, h.OrderID} }
+
+// listHoldingQuantities returns the quantity that the burns list for each stack and order.
+func (s *Step) listHoldingQuantities() map[holdingKey]int64 {
+	quantities := map[holdingKey]int64{}
 	for _, burn := range s.Burns {
 		for _, held := range burn.Holdings {
-			quantities[held.ItemID] = held.Quantity
+			quantities[held.getKey()] = held.Quantity
 		}
 	}
+	delete(quantities, holdingKey{})
 	return quantities
 }
 
@@ -288,6 +335,27 @@ func (p *Plan) SumWallets() map[uint32]*WalletTotals {
 			sums := getOrCreate(totals, wallet.Currency)
 			addInt64(&sums.Refunds, max(wallet.Amount, 0))
 			addInt64(&sums.Chargebacks, max(-wallet.Amount, 0))
+		}
+	}
+	return totals
+}
+
+// ItemTotals is the units of one item type that the steps destroy and create.
+type ItemTotals struct{ Burns, Restorations, Chargebacks big.Int }
+
+// SumItems returns the totals of each item type that a step changes.
+func (p *Plan) SumItems() map[uint32]*ItemTotals {
+	totals := map[uint32]*ItemTotals{}
+	for _, step := range p.Steps {
+		for _, burn := range step.Burns {
+			sum := &getOrCreate(totals, burn.ItemType).Burns
+			sum.Add(sum, burn.Quantity.getInt())
+		}
+		for _, restoration := range step.Restorations {
+			addInt64(&getOrCreate(totals, restoration.ItemType).Restorations, restoration.Quantity)
+		}
+		for _, chargeback := range step.ItemChargebacks {
+			addInt64(&getOrCreate(totals, chargeback.ItemType).Chargebacks, chargeback.Quantity)
 		}
 	}
 	return totals

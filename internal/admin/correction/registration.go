@@ -34,7 +34,7 @@ func (a *applier) registerSelection(ctx context.Context) error {
 		if err := a.catchUp(ctx, func(int64) {}); err != nil {
 			return err
 		}
-		if err := a.checkSharedCrafts(ctx); err != nil {
+		if err := a.checkOtherTickets(ctx); err != nil {
 			return err
 		}
 		registration := client.NewTransaction(client.Party{Account: command.ReservedAccount}, kindRegistration).SetMetadata(a.encodeMetadata(a.planTimestamp, false)).

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // Selection names the faulty mints: those that meet every field that is set.
@@ -51,9 +53,19 @@ func (s *Selection) Validate() error {
 		return fmt.Errorf("the selection ends at %d, expected a time after its start %d", s.EndTimestamp, s.StartTimestamp)
 	case len(s.CredentialIDs)+len(s.Locations)+len(s.Kinds)+len(s.Reasons)+len(s.ItemIDs)+len(s.ItemTypes)+len(s.Currencies) == 0:
 		return errors.New("the selection has every mint of its interval: give --credential-id, --location, --kind, --reason, --item, --item-type or --currency")
+	case slices.Contains(s.ItemIDs, 0) || slices.Contains(s.ItemTypes, 0) || slices.Contains(s.Currencies, 0):
+		return errors.New("--item, --item-type or --currency lists 0, which no mint has")
+	}
+	kinds := slices.Concat(s.Kinds, s.CraftKinds)
+	if index := slices.IndexFunc(kinds, isInvalidKind); index >= 0 {
+		return fmt.Errorf("--kind or --craft-kind lists %q, expected 1 to %d characters of [a-z0-9_-], in lower case", kinds[index], command.MaxKindBytes)
 	}
 	return nil
 }
+
+var kindPattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9_-]{1,%d}$`, command.MaxKindBytes))
+
+func isInvalidKind(kind string) bool { return !kindPattern.MatchString(kind) }
 
 // allows reports whether filter is unset or lists value.
 func allows[Value comparable](filter []Value, value Value) bool {
@@ -62,8 +74,17 @@ func allows[Value comparable](filter []Value, value Value) bool {
 
 // matchesTransaction reports whether record has a mint that meets every field but the timestamps.
 func (s *Selection) matchesTransaction(record *meridianv1.TransactionRecord) bool {
-	return allows(s.CredentialIDs, record.CredentialId) &&
-		allows(s.Locations, ID(record.Session.GetLocation())) && allows(s.Kinds, record.Kind) && allows(s.Reasons, record.Reason) &&
+	return allows(s.CredentialIDs, record.CredentialId) && s.matchesContent(record)
+}
+
+// lacksCredentialID reports whether record is not selected only because it has no credential ID.
+func (s *Selection) lacksCredentialID(record *meridianv1.TransactionRecord) bool {
+	return record.CredentialId == 0 && !allows(s.CredentialIDs, 0) && record.Timestamp < s.getEndTimestamp() && s.matchesContent(record)
+}
+
+// matchesContent is matchesTransaction for any credential.
+func (s *Selection) matchesContent(record *meridianv1.TransactionRecord) bool {
+	return allows(s.Locations, ID(record.Session.GetLocation())) && allows(s.Kinds, record.Kind) && allows(s.Reasons, record.Reason) &&
 		slices.ContainsFunc(record.Effects, s.hasMint)
 }
 

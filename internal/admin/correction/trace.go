@@ -4,6 +4,9 @@
 // crafts. A Plan burns the units where they are now, reverses the sales and crafts that they passed through, and accounts for the
 // rest. Apply traces again, and does for each account the lesser of what the plan says and what is still due.
 //
+// The trace fails closed: it reverses a transaction only if a rule of rules.go accounts for all its effects, and defers the units
+// otherwise. checkPlan then compares the plan with the feed, without the trace.
+//
 // The ledger is the only state: a trace recognizes earlier corrections in the feed. docs/corrections.md has the rules.
 package correction
 
@@ -20,21 +23,25 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/tickets"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
-	moneyMinted      = meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED
-	moneyBurned      = meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED
-	moneySent        = meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT
-	itemMinted       = meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED
-	itemBurned       = meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED
-	itemSent         = meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT
-	itemSplit        = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT
-	itemSplitCreated = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED
-	itemMerged       = meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED
-	itemToMarket     = meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
-	itemFromMarket   = meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET
+	moneyMinted       = meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED
+	moneyBurned       = meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED
+	moneySent         = meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT
+	orderFilled       = meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED
+	itemReceived      = meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED
+	itemMinted        = meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED
+	itemBurned        = meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED
+	itemSent          = meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT
+	itemSplit         = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT
+	itemSplitCreated  = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED
+	itemMerged        = meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED
+	itemAttributesSet = meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET
+	itemToMarket      = meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
+	itemFromMarket    = meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET
 )
 
 // position is a point in the serial order.
@@ -47,9 +54,11 @@ func getPosition(record *meridianv1.TransactionRecord) position {
 	return position{record.Timestamp, record.TransactionId}
 }
 
-func (p position) isAfter(other position) bool {
-	return p.timestamp > other.timestamp || p.timestamp == other.timestamp && p.transactionID > other.transactionID
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.timestamp, other.timestamp), cmp.Compare(p.transactionID, other.transactionID))
 }
+
+func (p position) isAfter(other position) bool { return p.compare(other) > 0 }
 
 // stack is an item with faulty units. Its quantity is set only when units leave it.
 type stack struct {
@@ -94,26 +103,32 @@ type trace struct {
 	stacks   map[uint64]*stack
 	orders   map[uint64]*order
 	payables map[payableKey][]*payable
-	// mintOrigin is that of every faulty mint that is not a craft. derivedOrigins has the others, each after those that it refers to.
-	mintOrigin     *origin
-	derivedOrigins []*origin
+	// mintOrigins has the origin of each holder's plain faulty mints. origins has all, each after those that it refers to.
+	mintOrigins map[holderKey]*origin
+	origins     []*origin
 
 	flows map[uint32]*flow
-	// mintedMoney has the faulty mints of money, and consumingKinds the units that each kind of transaction has consumed.
-	mintedMoney    map[walletKey]*big.Int
+	// mintedMoney has the total of the faulty mints of each currency. chargeableMoney has those that are neither deferred nor a craft's.
+	mintedMoney     map[uint32]*big.Int
+	chargeableMoney map[walletKey]*big.Int
+	deferredMoney   []Deferral
+	// consumingKinds has the units that each kind of transaction has consumed.
 	consumingKinds map[string]*big.Int
 	// corrections has what the ticket's corrections have done to each account.
 	corrections map[uint64]*accountCorrections
 	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
 	burnedQuantities map[plannedStack]int64
 
-	// contractIDs has the open contract that each faulty stack is, or is in. contractItems has the stacks that have entered each.
-	contractIDs   map[uint64]uint64
-	contractItems map[uint64][]uint64
+	// openContracts has the contracts that faulty units have entered, by the ID of the contract item.
+	openContracts map[uint64]*contractState
+	// rules is nil without a catalog. Each reversal reads it again.
+	rules *catalog.Rules
 
-	// conversions has the transactions that mint items and are crafts or burn faulty units, with nil for those that are no crafts.
-	conversions map[position]*origin
-	// otherTraces has a trace for each other ticket in the feed. Those are auxiliary: only their conversions are used.
+	// remainders and conversions are what this ticket claims of each transaction. conflicts has the other ticket of each claim that is shared.
+	remainders  map[claimKey]remainder
+	conversions map[claimKey]conversion
+	conflicts   map[claimKey]tickets.ID
+	// otherTraces has a trace for each other ticket in the feed. Those are auxiliary: only their claims are used.
 	otherTraces map[tickets.ID]*trace
 	// isRegistered is true if the feed shows that the ticket was applied with all of selection.
 	isAuxiliary, isRegistered bool
@@ -125,15 +140,18 @@ type trace struct {
 	attributes map[uint64][]attributeChange
 
 	transactionCount, mintCount int64
+	// unattributedCount counts the transactions that have no credential ID, and a mint that meets the rest of selection.
+	unattributedCount int64
 }
 
 func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection) *trace {
 	return &trace{
-		ledger: ledger, ticket: ticket, selection: selection, mintOrigin: &origin{},
+		ledger: ledger, ticket: ticket, selection: selection, mintOrigins: map[holderKey]*origin{}, chargeableMoney: map[walletKey]*big.Int{},
 		stacks: map[uint64]*stack{}, orders: map[uint64]*order{}, payables: map[payableKey][]*payable{}, flows: map[uint32]*flow{},
-		mintedMoney: map[walletKey]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
+		mintedMoney: map[uint32]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
-		contractIDs: map[uint64]uint64{}, contractItems: map[uint64][]uint64{}, conversions: map[position]*origin{}, otherTraces: map[tickets.ID]*trace{},
+		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{},
+		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
 	}
 }
 
@@ -169,6 +187,11 @@ func (t *trace) catchUp(ctx context.Context, reportProgress func(timestamp int64
 func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionRecord) error {
 	t.transactionCount++
 	t.updateCaches(record)
+	if record.Kind == ".publish_catalog" {
+		for _, applied := range t.corrections {
+			applied.positionBeforeCatalog = applied.lastPosition
+		}
+	}
 	edit := stackEdit{trace: t, record: record}
 	if stored, isCorrection := parseMetadata(record, kindCorrection); isCorrection {
 		t.recordTicket(stored, false)
@@ -181,6 +204,9 @@ func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionR
 	if t.selection.matchesTransaction(record) {
 		edit.isSelected = record.Timestamp < t.selection.getEndTimestamp()
 		t.hasMintAfterEnd = t.hasMintAfterEnd || !edit.isSelected
+	}
+	if t.selection.lacksCredentialID(record) {
+		t.unattributedCount++
 	}
 	switch {
 	case !edit.isSelected && !slices.ContainsFunc(record.Effects, t.isTraced):
@@ -199,119 +225,20 @@ func (t *trace) isTraced(effect *meridianv1.Effect) bool {
 		effect.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED && t.payables[getPayableKey(effect)] != nil
 }
 
-func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
-	made, err := t.findCraft(ctx, edit)
-	if err != nil {
-		return err
+// addOrigin appends created to origins, and makes it inherit the permanent deferral of the previous origin.
+func (t *trace) addOrigin(created *origin) *origin {
+	if previous := created.previous; previous != nil {
+		created.permanentReason, created.isContested = cmp.Or(created.permanentReason, previous.permanentReason), created.isContested || previous.isContested
 	}
-	if err := edit.applyEffects(ctx); err != nil {
-		return err
-	}
-	for _, burned := range edit.inputs {
-		if quantity := burned.getFaultyQuantity(); made != nil {
-			addInt64(&getOrCreate(t.flows, burned.itemType).crafted, quantity)
-		} else if quantity > 0 {
-			addInt64(&getOrCreate(t.flows, burned.itemType).consumed, quantity)
-			addInt64(getOrCreate(t.consumingKinds, strings.Clone(edit.record.Kind)), quantity)
-		}
-	}
-	if made != nil {
-		made.inputs = edit.inputs
-		edit.deferCleanJob()
-	}
-	if (made != nil || slices.ContainsFunc(edit.inputs, hasFaultyUnits)) && slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool { return effect.Type == itemMinted }) {
-		t.conversions[getPosition(edit.record)] = edit.craftOrigin
-	}
-	for _, effect := range edit.record.Effects {
-		t.countMint(edit, effect, made)
-	}
-	t.applyTrade(edit.record)
-	return nil
+	t.origins = append(t.origins, created)
+	return created
 }
 
-func hasFaultyUnits(burned input) bool { return len(burned.lots) > 0 }
-
-// findCraft returns the craft that the transaction of edit is, or nil, and makes it the origin of the outputs. An output
-// can precede the inputs, so this needs a pass of its own.
-func (t *trace) findCraft(ctx context.Context, edit *stackEdit) (*craft, error) {
-	isMint := func(effect *meridianv1.Effect) bool { return effect.Type == itemMinted || effect.Type == moneyMinted }
-	if !slices.Contains(t.selection.CraftKinds, edit.record.Kind) || !slices.ContainsFunc(edit.record.Effects, isMint) {
-		return nil, nil
-	}
-	preview := stackEdit{trace: t, record: edit.record, copies: map[uint64]*stack{}}
-	if err := preview.applyEffects(ctx); err != nil {
-		return nil, err
-	}
-	edit.hasFaultyInput = slices.ContainsFunc(preview.inputs, hasFaultyUnits)
-	hasFaultyOutput := edit.isSelected && slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool {
-		return effect.Type == itemMinted && t.selection.hasMint(effect)
-	})
-	hasInput := len(preview.inputs) > 0 || slices.ContainsFunc(edit.record.Effects, func(effect *meridianv1.Effect) bool { return effect.Type == moneyBurned })
-	if !edit.hasFaultyInput && (!hasFaultyOutput || !hasInput) {
-		return nil, nil
-	}
-	edit.craftOrigin = &origin{craft: &craft{position: getPosition(edit.record)}}
-	t.derivedOrigins = append(t.derivedOrigins, edit.craftOrigin)
-	return edit.craftOrigin.craft, nil
-}
-
-// countMint counts a mint, or a burn of money, of a transaction that is the craft made unless that is nil.
-func (t *trace) countMint(edit *stackEdit, effect *meridianv1.Effect, made *craft) {
-	isFaulty, wallet := edit.isSelected && t.selection.hasMint(effect), walletKey{effect.Account, effect.Currency}
-	if isFaulty {
-		t.mintCount++
-	}
-	switch {
-	case isFaulty && effect.Type == moneyMinted:
-		addInt64(getOrCreate(t.mintedMoney, wallet), effect.Amount)
-	case isFaulty:
-		addInt64(&getOrCreate(t.flows, effect.ItemType).minted, effect.Quantity)
-	case made == nil:
-	case effect.Type == itemMinted && edit.hasFaultyInput:
-		addInt64(&getOrCreate(t.flows, effect.ItemType).produced, effect.Quantity)
-	case effect.Type == moneyMinted:
-		made.moneyChanges = append(made.moneyChanges, moneyChange{wallet, effect.Amount})
-	case effect.Type == moneyBurned:
-		made.moneyChanges = append(made.moneyChanges, moneyChange{wallet, -effect.Amount})
-	}
-	if made != nil && effect.Type == itemMinted {
-		addInt64(&made.outputQuantity, effect.Quantity)
-	}
-}
-
-// applyTrade records a sale if record sends one stack, and its recipient pays the sender once, or if it accepts an item exchange.
-func (t *trace) applyTrade(record *meridianv1.TransactionRecord) {
-	var shipments, payments []*meridianv1.Effect
-	for _, effect := range record.Effects {
-		if effect.Type == itemSent || effect.Type == itemSplit && effect.Counterparty != effect.Account {
-			shipments = append(shipments, effect)
-		}
-	}
-	if record.Kind == kindExchangeAcceptance && len(shipments) > 0 {
-		t.applyExchange(record, shipments)
-		return
-	} else if len(shipments) != 1 {
-		return
-	}
-	shipment := shipments[0]
-	for _, effect := range record.Effects {
-		if effect.Type == moneySent && effect.Account == shipment.Counterparty && effect.Counterparty == shipment.Account {
-			payments = append(payments, effect)
-		}
-	}
-	if sold := t.stacks[cmp.Or(shipment.RelatedItemId, shipment.ItemId)]; sold != nil && len(payments) == 1 {
-		t.recordSale(&sold.holding, sale{
-			seller: shipment.Account, buyer: shipment.Counterparty, currency: payments[0].Currency, quantity: shipment.Quantity, value: payments[0].Amount,
-		})
-	}
-}
-
-// recordSale makes terms the origin of the faulty units of sold.
-func (t *trace) recordSale(sold *holding, terms sale) {
-	for index := range sold.lots {
-		recorded := terms
-		recorded.previous = sold.lots[index].origin
-		sold.lots[index].origin = &origin{sale: &recorded}
-		t.derivedOrigins = append(t.derivedOrigins, sold.lots[index].origin)
+// extendOrigins gives each lot of units a copy of event as its origin.
+func (t *trace) extendOrigins(units *holding, event origin) {
+	for index := range units.lots {
+		extended := event
+		extended.previous = units.lots[index].origin
+		units.lots[index].origin = t.addOrigin(&extended)
 	}
 }

@@ -16,26 +16,33 @@ const (
 	kindExchangeAcceptance  = "exchange_acceptance"
 	kindCourierOffer        = "courier_offer"
 	kindCourierAcceptance   = "courier_acceptance"
+	kindCourierDelivery     = "courier_delivery"
 	kindCourierCancellation = "courier_cancellation"
 	kindJobDelivery         = "job_delivery"
 	kindJobStart            = "job_start"
 )
 
-// trackContracts follows the faulty stacks into and out of contracts, after the trace has applied record.
+// contractState is a contract that faulty units have entered. It is part of their origin, so it follows them through every later split, merge, sale and craft.
+type contractState struct {
+	// deferralReason is empty once the contract has released its goods.
+	deferralReason string
+}
+
+// trackContracts follows the faulty units into and out of contracts, after the trace has applied record.
 func (t *trace) trackContracts(record *meridianv1.TransactionRecord) {
 	createdID := findCreatedContract(record)
 	for _, effect := range record.Effects {
-		switch {
-		case t.stacks[effect.ItemId] == nil:
-		case createdID != 0 && (effect.Type == itemSent || effect.ItemId == createdID):
-			t.contractIDs[effect.ItemId], t.contractItems[createdID] = createdID, append(t.contractItems[createdID], effect.ItemId)
-		case effect.Type == itemSent && record.Kind != kindCourierAcceptance:
-			delete(t.contractIDs, effect.ItemId)
+		if entered := t.stacks[effect.ItemId]; createdID != 0 && entered != nil && (effect.Type == itemSent || effect.ItemId == createdID) {
+			state := getOrCreate(t.openContracts, createdID)
+			state.deferralReason = fmt.Sprintf("contract %d is open; plan again after it has ended", createdID)
+			t.extendOrigins(&entered.holding, origin{contract: state})
 		}
-	}
-	for _, effect := range record.Effects {
-		if effect.Type == itemBurned && t.contractItems[effect.ItemId] != nil {
-			t.endContract(effect.ItemId, record)
+		if ended := t.openContracts[effect.ItemId]; ended != nil && effect.Type == itemBurned {
+			delete(t.openContracts, effect.ItemId)
+			// A cancellation that returns no goods leaves them with the courier, who has paid the collateral for them.
+			if ended.deferralReason = ""; record.Kind == kindCourierCancellation && hasEffect(record, moneySent) && !hasEffect(record, itemSent) {
+				ended.deferralReason = describeMissingPrice(record)
+			}
 		}
 	}
 }
@@ -54,72 +61,58 @@ func findCreatedContract(record *meridianv1.TransactionRecord) uint64 {
 	return 0
 }
 
-// endContract releases the stacks that record, the last step of contractID, has not sent. They are those of a courier who keeps the package.
-func (t *trace) endContract(contractID uint64, record *meridianv1.TransactionRecord) {
-	hasPayment := slices.ContainsFunc(record.Effects, func(effect *meridianv1.Effect) bool { return effect.Type == moneySent })
-	for _, itemID := range t.contractItems[contractID] {
-		if t.contractIDs[itemID] != contractID {
-			continue
-		}
-		if delete(t.contractIDs, itemID); record.Kind == kindCourierCancellation && hasPayment {
-			t.recordUnpricedSale(itemID, record)
-		}
-	}
-	delete(t.contractItems, contractID)
+// contractRoles describes the escrow in a step of a contract that has more than one party.
+type contractRoles struct {
+	// contractBurn ends the contract, and costs no player anything.
+	contractBurn *meridianv1.Effect
+	// In an exchange, escrow acts for issuer. Otherwise issuer is 0, and the escrow's payments are a courier's collateral and reward.
+	escrow, issuer uint64
 }
 
-// deferCleanJob defers the outputs of a job's delivery whose contract item is clean. Reversing it would restore that item in the escrow.
-func (e *stackEdit) deferCleanJob() {
-	if e.record.Kind != kindJobDelivery || e.hasFaultyInput || len(e.inputs) != 1 {
-		return
+// findContractRoles returns the zero value unless record is such a step.
+func findContractRoles(record *meridianv1.TransactionRecord) (roles contractRoles) {
+	if record.Kind != kindExchangeAcceptance && record.Kind != kindCourierAcceptance && record.Kind != kindCourierDelivery {
+		return roles
 	}
-	if slices.ContainsFunc(e.record.Effects, func(effect *meridianv1.Effect) bool {
-		return effect.Type == itemMinted && effect.Account != e.inputs[0].account
+	counterparties := map[uint64]bool{}
+	for _, effect := range record.Effects {
+		switch isActor := effect.Account == record.Actor; {
+		case isActor && (effect.Type == moneySent || isShipment(effect)):
+			counterparties[effect.Counterparty], roles.issuer = true, effect.Counterparty
+		case isActor:
+		case record.Kind == kindCourierAcceptance && effect.Type == itemSent:
+			roles.escrow = effect.Account
+		case record.Kind != kindCourierAcceptance && effect.Type == itemBurned && effect.Quantity == 1:
+			roles.contractBurn, roles.escrow = effect, effect.Account
+		}
+	}
+	// In these steps the escrow gets no item, and nobody else but the actor pays.
+	if slices.ContainsFunc(record.Effects, func(effect *meridianv1.Effect) bool {
+		isPayment := effect.Type == moneySent || effect.Type == moneyBurned
+		return isShipment(effect) && effect.Counterparty == roles.escrow || isPayment && effect.Account != record.Actor && effect.Account != roles.escrow
 	}) {
-		e.craftOrigin.deferralReason = fmt.Sprintf("transaction %d delivers a job whose start is not faulty, so its inputs are unknown", e.record.TransactionId)
+		return contractRoles{}
 	}
+	if record.Kind != kindExchangeAcceptance {
+		roles.issuer = 0
+	} else if len(counterparties) != 1 {
+		roles.issuer = roles.escrow
+	}
+	return roles
 }
 
-// applyExchange records the acceptance of an item exchange. It has a unit price if all its stacks have one type and one recipient.
-func (t *trace) applyExchange(record *meridianv1.TransactionRecord, shipments []*meridianv1.Effect) {
-	terms, isBarter, hasOneType := sale{seller: shipments[0].Account, buyer: shipments[0].Counterparty}, false, true
-	for _, shipment := range shipments {
-		isBarter, hasOneType = isBarter || shipment.Counterparty != terms.buyer, hasOneType && shipment.ItemType == shipments[0].ItemType
-		terms.quantity += shipment.Quantity
-		// An overflow leaves the exchange without a unit price.
-		hasOneType = hasOneType && terms.quantity > 0
+// findParty returns the account for which account acts.
+func (r contractRoles) findParty(account uint64) uint64 {
+	if account == r.escrow {
+		return cmp.Or(r.issuer, account)
 	}
-	// The escrow sends the issuer's goods and reward, so the acceptor's side gives the net price.
-	isActorBuyer := terms.buyer == record.Actor
-	for _, payment := range record.Effects {
-		if payment.Type != moneySent || payment.Account == payment.Counterparty {
-			continue
-		}
-		if terms.currency = payment.Currency; (payment.Account == record.Actor) != isActorBuyer {
-			terms.value -= payment.Amount
-		} else if terms.value += payment.Amount; isActorBuyer {
-			terms.seller = payment.Counterparty
-		}
-	}
-	for _, shipment := range shipments {
-		switch itemID := cmp.Or(shipment.RelatedItemId, shipment.ItemId); {
-		case t.stacks[itemID] == nil, !isBarter && terms.value <= 0:
-		case isBarter || !hasOneType:
-			t.recordUnpricedSale(itemID, record)
-		default:
-			t.recordSale(&t.stacks[itemID].holding, terms)
-		}
-	}
+	return account
 }
 
-// recordUnpricedSale defers the faulty units of itemID, for which their holder has paid in record an amount that the trace cannot determine.
-func (t *trace) recordUnpricedSale(itemID uint64, record *meridianv1.TransactionRecord) {
-	sold := t.stacks[itemID]
-	if sold == nil {
-		return
+// isCourierPayment reports whether payment is a collateral or a reward, neither of which is a price of the goods.
+func (r contractRoles) isCourierPayment(payment *meridianv1.Effect) bool {
+	if r.contractBurn == nil {
+		return r.issuer == 0 && payment.Counterparty == r.escrow
 	}
-	t.recordSale(&sold.holding, sale{quantity: 1})
-	for _, faulty := range sold.lots {
-		faulty.origin.deferralReason = fmt.Sprintf("transaction %d of kind %s has no unit price to refund", record.TransactionId, record.Kind)
-	}
+	return r.issuer == 0 && payment.Account == r.escrow
 }

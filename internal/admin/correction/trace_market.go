@@ -3,6 +3,7 @@ package correction
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -17,84 +18,135 @@ func getPayableKey(effect *meridianv1.Effect) payableKey {
 	return payableKey{effect.Account, effect.ContainerId, getBook(effect)}
 }
 
+// parcel is goods of the actor of a market action, on their way between its stacks, the book's orders and its payable.
+type parcel struct {
+	holding
+	// containerID is the delivery container of the orders that they have left.
+	containerID uint64
+}
+
+// marketEdit applies one action on a book. Its goods are in several parcels, since their sum may exceed 2^63 - 1.
+type marketEdit struct {
+	*stackEdit
+	parcels []*parcel
+	// hasShortage is true if an effect has taken more than the parcels had.
+	hasShortage bool
+}
+
+func (e *marketEdit) addGoods(goods holding, containerID uint64) {
+	for _, existing := range slices.Backward(e.parcels) {
+		if existing.containerID == containerID && goods.quantity <= math.MaxInt64-existing.quantity {
+			existing.addUnits(goods)
+			return
+		}
+	}
+	e.parcels = append(e.parcels, &parcel{goods, containerID})
+}
+
+// takeGoods returns the units of the effect at index, from the parcels of containerID as far as they have any.
+func (e *marketEdit) takeGoods(index int, containerID uint64) (taken holding) {
+	quantity := e.record.Effects[index].Quantity
+	for _, isSameContainer := range []bool{true, false} {
+		for parcelIndex := 0; parcelIndex < len(e.parcels) && taken.quantity < quantity; parcelIndex++ {
+			if source := e.parcels[parcelIndex]; source.quantity > 0 && (source.containerID == containerID) == isSameContainer {
+				key := claimKey{getPosition(e.record), index, parcelIndex}
+				taken.addUnits(e.trace.divideHolding(&source.holding, min(source.quantity, quantity-taken.quantity), key))
+			}
+		}
+	}
+	e.hasShortage = e.hasShortage || taken.quantity < quantity
+	return taken
+}
+
 // applyMarketRecord applies an order, an amendment, a cancellation, an expiry or a settlement.
 func (t *trace) applyMarketRecord(ctx context.Context, edit *stackEdit) error {
 	if edit.record.Kind == ".settlement" {
 		return t.applySettlement(ctx, edit)
 	}
-	// goods are the actor's, on their way between its stacks, the book's orders and its payable.
-	var goods holding
+	e := marketEdit{stackEdit: edit}
 	for index, effect := range edit.record.Effects {
 		if effect.Type == itemToMarket {
 			taken, err := edit.takeUnits(ctx, index)
 			if err != nil {
 				return err
 			}
-			goods.addUnits(taken)
+			e.addGoods(taken, 0)
 		}
 	}
-	for _, effect := range edit.record.Effects {
-		t.applyOrderEffect(effect, &goods, edit.record.Timestamp)
+	for index := range edit.record.Effects {
+		e.applyOrderEffect(index)
 	}
-	for _, effect := range edit.record.Effects {
+	for index, effect := range edit.record.Effects {
 		switch effect.Type {
 		case meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED:
-			t.addPayable(effect, goods.takeUnits(effect.Quantity), edit.record.Timestamp)
+			t.addPayable(effect, e.takeGoods(index, effect.ContainerId), edit.record.Timestamp)
 		case itemFromMarket:
-			edit.createStack(effect.ItemId, effect.Account, effect.ItemType, goods.takeUnits(effect.Quantity))
+			edit.createStack(effect.ItemId, effect.Account, effect.ItemType, e.takeGoods(index, effect.ContainerId))
 		default:
 		}
 	}
-	if edit.updateOwners(); goods.quantity != 0 {
-		return fmt.Errorf("its effects on the goods of account %d differ by %d units", edit.record.Actor, goods.quantity)
+	if edit.updateOwners(); e.hasShortage || slices.ContainsFunc(e.parcels, func(rest *parcel) bool { return rest.quantity != 0 }) {
+		return fmt.Errorf("its effects on the goods of account %d do not add up to 0", edit.record.Actor)
 	}
 	return nil
 }
 
-func (t *trace) applyOrderEffect(effect *meridianv1.Effect, goods *holding, timestamp int64) {
-	if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED {
-		t.applyFill(effect, goods, timestamp)
+func (e *marketEdit) applyOrderEffect(index int) {
+	effect := e.record.Effects[index]
+	if effect.Type == orderFilled {
+		e.applyFill(index)
 	}
 	if effect.Side != meridianv1.Side_SIDE_SELL {
 		return
 	}
 	switch effect.Type {
 	case meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED:
-		if units := goods.takeUnits(effect.Quantity); len(units.lots) > 0 {
-			t.orders[effect.OrderId] = &order{units, effect.Account, getBook(effect)}
+		if units := e.takeGoods(index, effect.ContainerId); len(units.lots) > 0 {
+			e.trace.orders[effect.OrderId] = &order{units, effect.Account, getBook(effect)}
 		}
 	case meridianv1.EffectType_EFFECT_TYPE_ORDER_CANCELLED, meridianv1.EffectType_EFFECT_TYPE_ORDER_REDUCED:
-		goods.addUnits(t.takeFromOrder(effect))
+		e.addGoods(e.takeFromOrder(index), effect.ContainerId)
 	case meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED:
-		t.addPayable(effect, t.takeFromOrder(effect), timestamp)
+		e.trace.addPayable(effect, e.takeFromOrder(index), e.record.Timestamp)
 	default:
 	}
 }
 
-func (t *trace) applyFill(fill *meridianv1.Effect, goods *holding, timestamp int64) {
-	terms := sale{currency: command.MarketCurrency, quantity: fill.Quantity, value: fill.Price * fill.Quantity, fee: fill.Amount}
+func (e *marketEdit) applyFill(index int) {
+	fill := e.record.Effects[index]
 	if fill.Side == meridianv1.Side_SIDE_SELL {
-		sold := t.takeFromOrder(fill)
-		terms.seller, terms.buyer = fill.Account, fill.Counterparty
-		t.recordSale(&sold, terms)
-		goods.addUnits(sold)
-		return
+		e.addGoods(e.recordFill(fill, e.takeFromOrder(index), fill.Account, fill.Counterparty), 0)
+	} else {
+		e.trace.addPayable(fill, e.recordFill(fill, e.takeGoods(index, 0), fill.Counterparty, fill.Account), e.record.Timestamp)
 	}
-	sold := goods.takeUnits(fill.Quantity)
-	terms.seller, terms.buyer = fill.Counterparty, fill.Account
-	t.recordSale(&sold, terms)
-	t.addPayable(fill, sold, timestamp)
 }
 
-// takeFromOrder returns the units that effect takes from its sell order.
-func (t *trace) takeFromOrder(effect *meridianv1.Effect) holding {
-	source := t.orders[effect.OrderId]
+// recordFill returns sold with fill as its origin.
+func (e *marketEdit) recordFill(fill *meridianv1.Effect, sold holding, seller, buyer uint64) holding {
+	if len(sold.lots) == 0 {
+		return sold
+	}
+	value, wallets := fill.Price*fill.Quantity, walletAmounts{}
+	wallets.addAmount(buyer, command.MarketCurrency, -value)
+	wallets.addAmount(seller, command.MarketCurrency, value-fill.Amount)
+	if feeRecipient := fill.Key; feeRecipient != 0 {
+		wallets.addAmount(feeRecipient, command.MarketCurrency, fill.Amount)
+	}
+	terms := &transfer{position: getPosition(e.record), orderID: fill.OrderId, moneyChanges: wallets.listChanges(), quantity: fill.Quantity}
+	e.trace.extendOrigins(&sold, origin{transfer: terms, sender: seller, holder: holderKey{buyer, fill.Commodity}})
+	return sold
+}
+
+// takeFromOrder returns the units that the effect at index takes from its sell order.
+func (e *marketEdit) takeFromOrder(index int) holding {
+	effect := e.record.Effects[index]
+	source := e.trace.orders[effect.OrderId]
 	if source == nil {
 		return holding{quantity: effect.Quantity}
 	}
-	taken := source.takeUnits(effect.Quantity)
+	taken := e.trace.divideHolding(&source.holding, effect.Quantity, claimKey{getPosition(e.record), index, 0})
 	if len(source.lots) == 0 {
-		delete(t.orders, effect.OrderId)
+		delete(e.trace.orders, effect.OrderId)
 	}
 	return taken
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -18,6 +19,8 @@ type stackEdit struct {
 	// burns the faulty units first. craftOrigin is set for a craft.
 	isSelected, hasFaultyInput, isOwnCorrection bool
 	craftOrigin                                 *origin
+	// terms is nil for a correction and for a record of a book.
+	terms *transactionTerms
 
 	// inputs receives what the transaction burns.
 	inputs []input
@@ -62,7 +65,7 @@ func (e *stackEdit) applyEffects(ctx context.Context) error {
 		switch effect.Type {
 		case itemMinted:
 			if e.hasFaultyInput || e.isSelected && e.trace.selection.hasMint(effect) {
-				minted := lot{cmp.Or(e.craftOrigin, e.trace.mintOrigin), effect.Quantity}
+				minted := lot{e.findMintOrigin(effect), effect.Quantity}
 				e.createStack(effect.ItemId, effect.Account, effect.ItemType, holding{effect.Quantity, []lot{minted}})
 			}
 		case itemMerged:
@@ -121,7 +124,13 @@ func (e *stackEdit) takeUnits(ctx context.Context, index int) (taken holding, er
 	defer e.setStack(effect.ItemId, source)
 	switch {
 	case e.isOwnCorrection:
-		return source.takeParts(effect.Quantity, effect.Quantity), nil
+		// Wider flags may have found deferred units in the stack, which this correction was not planned for.
+		slices.SortStableFunc(source.lots, func(left, right lot) int {
+			return cmp.Compare(min(len(left.origin.permanentReason), 1), min(len(right.origin.permanentReason), 1))
+		})
+		taken = source.takeParts(effect.Quantity, effect.Quantity)
+		e.trace.claimRemainder(claimKey{getPosition(e.record), index, 0}, remainder{faultyQuantity: source.getFaultyQuantity()})
+		return taken, nil
 	case effect.Version == 0:
 		source.quantity = effect.Quantity
 	default:
@@ -133,5 +142,5 @@ func (e *stackEdit) takeUnits(ctx context.Context, index int) (taken holding, er
 	if faultyQuantity := source.getFaultyQuantity(); source.quantity < max(faultyQuantity, effect.Quantity) {
 		return holding{}, fmt.Errorf("item %d has %d units, expected at least its %d faulty ones and the %d taken", effect.ItemId, source.quantity, faultyQuantity, effect.Quantity)
 	}
-	return source.takeUnits(effect.Quantity), nil
+	return e.trace.divideHolding(&source.holding, effect.Quantity, claimKey{getPosition(e.record), index, 0}), nil
 }

@@ -1,0 +1,199 @@
+package correction
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random and the arbitrary histories")
+	seedCount = flag.Uint64("seed-count", 64, "the number of random histories, and eight times that of the arbitrary ones")
+)
+
+// randomActions has the actions by name. Each history has the first line of profiles, and a further one.
+var randomActions = map[string]func(*randomHistory){
+	"loot": (*randomHistory).mintFaultyStack, "sale": (*randomHistory).sellUnits, "merge": (*randomHistory).mergeStacks,
+	"gift": (*randomHistory).giveUnits, "consumption": (*randomHistory).consumeUnits, "bounty": (*randomHistory).mintFaultyMoney,
+	"counterpayment": (*randomHistory).sellWithCounterpayment, "tax": (*randomHistory).sellWithTax, "barter": (*randomHistory).barterStacks,
+	"container": (*randomHistory).sellLoadedShip, "book": (*randomHistory).tradeInBook, "exchange": (*randomHistory).offerExchange,
+	"vendor": (*randomHistory).sellToVendor, "bundle": (*randomHistory).sellBundleToVendor, "overpayment": (*randomHistory).sellToFaultyVendor,
+	"purchase": (*randomHistory).buyFromFaultyVendor, "craft": (*randomHistory).craftItems, "job": (*randomHistory).runJob,
+	"courier": (*randomHistory).shipByCourier,
+}
+
+// profiles keeps most histories to a few kinds of action, since each further kind widens the oracle's bounds. "incidents" adds a
+// second ticket, and "*" a random half of all actions.
+var profiles = []string{
+	"loot sale merge",
+	"incidents merge sale", "incidents overpayment", "job job consumption", "bundle", "overpayment", "courier", "counterpayment", "container", "book",
+	"*", "*", "incidents *", "incidents *", "incidents *",
+}
+
+const randomActionCount = 40
+
+// randomHistory has its own accounts and tickets. Only two players get faulty mints and gifts, so the bounds of the others are narrow.
+type randomHistory struct {
+	oracle
+	random               *rand.Rand
+	players              []uint64
+	feeRecipient, escrow uint64
+	actionNames          []string
+	// selections has one element for each ticket.
+	selections []Selection
+}
+
+func TestCorrectionOfRandomHistories(t *testing.T) {
+	world := startWorld(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		profile := profiles[seed%uint64(len(profiles))]
+		t.Run(fmt.Sprintf("seed %d %s", seed, profile), func(t *testing.T) {
+			h := startRandomHistory(&testWorld{t, world.cluster, world.operator}, seed, profile)
+			if h.runActions(); h.random.IntN(3) == 0 {
+				h.correctIncidents(false)
+				// Units that two registered tickets come to share are deferred.
+				h.mayDeferAll = len(h.selections) > 1
+				h.mayKeepGain = h.mayKeepGain || h.mayDeferAll
+				h.runActions()
+			}
+			h.correctIncidents(slices.Contains(h.actionNames, "book"))
+		})
+	}
+	world.auditSupply()
+}
+
+func startRandomHistory(world *testWorld, seed uint64, profile string) *randomHistory {
+	base := 10 * (seed + 1)
+	h := &randomHistory{
+		oracle: oracle{testWorld: world, accounts: map[uint64]*modelAccount{}}, random: rand.New(rand.NewPCG(seed, 0)),
+		players: []uint64{base, base + 1, base + 2, base + 3, base + 4}, feeRecipient: base + 5, escrow: base + 6,
+	}
+	for account := base; account <= h.escrow; account++ {
+		h.accounts[account] = &modelAccount{}
+	}
+	h.actionNames = strings.Fields(profiles[0] + " " + profile)
+	for _, name := range slices.Sorted(maps.Keys(randomActions)) {
+		if strings.Contains(profile, "*") && h.random.IntN(2) == 0 {
+			h.actionNames = append(h.actionNames, name)
+		}
+	}
+	h.actionNames = slices.DeleteFunc(h.actionNames, func(name string) bool { return randomActions[name] == nil })
+	for _, player := range h.players {
+		h.mintStacks(newTransaction(player, "grant"), player, false, client.Stack{Type: oreType, Quantity: 200}, client.Stack{Type: alloyType, Quantity: 100}, client.Stack{Type: shipType, Quantity: 1})
+	}
+	selection := Selection{
+		StartTimestamp: h.mintFunds(1<<40, h.players...), Reasons: []uint32{faultyReason}, ItemTypes: []uint32{oreType, shipType}, Currencies: []uint32{1},
+		CraftKinds: []string{"craft", "vendor", "job_start", "job_delivery"},
+	}
+	if h.selections = []Selection{selection}; strings.Contains(profile, "incidents") {
+		selection.Reasons = []uint32{faultyReason + 1}
+		h.selections = append(h.selections, selection)
+	}
+	return h
+}
+
+func (h *randomHistory) runActions() {
+	// Short histories have fewer conflicts between the tickets.
+	for range 5 + h.random.IntN(randomActionCount) {
+		h.stacks = slices.DeleteFunc(h.stacks, func(stack *modelStack) bool { return stack.quantity == 0 })
+		randomActions[h.actionNames[h.random.IntN(len(h.actionNames))]](h)
+	}
+}
+
+// correctIncidents applies each ticket. If the second is refused, it widens the first, as the error advises.
+func (h *randomHistory) correctIncidents(leavesOrder bool) {
+	before := h.observeAccounts()
+	if stack := h.drawStack(0, oreType); leavesOrder && stack != nil {
+		h.placeSellOrder(stack, stack.quantity)
+	}
+	for index := 0; index < len(h.selections); index++ {
+		plan, err := CreatePlan(h.Context(), h.operator, fmt.Sprintf("%d-%d", h.escrow, index), h.selections[index], func(int64) {})
+		if index == 1 && strings.Contains(fmt.Sprint(err), "widen the flags") {
+			h.selections[0].Reasons = slices.Concat(h.selections[0].Reasons, h.selections[1].Reasons)
+			h.selections, index = h.selections[:1], -1
+			continue
+		}
+		h.requireNoError(err)
+		if result := h.applyPlan(plan); len(result.Failures) > 0 || len(result.Remainder.Steps) > 0 {
+			h.Errorf("the failures are %v and the steps %+v are due, expected none", result.Failures, result.Remainder.Steps)
+		}
+		if len(plan.Steps) == 0 {
+			// A plan without steps registers nothing, but a later one of the first ticket must not be refused.
+			h.registerTicket(plan.Ticket, plan.Selection)
+		}
+	}
+	h.closeOrders(slices.Sorted(maps.Keys(h.accounts))...)
+	h.checkCorrection(before, h.observeAccounts())
+}
+
+// drawStack returns a stack of account, or with 0 of any player, that has one of itemTypes if any is given. It prefers faulty stacks, and may return nil.
+func (h *randomHistory) drawStack(account uint64, itemTypes ...uint32) *modelStack {
+	var candidates []*modelStack
+	for _, stack := range h.stacks {
+		if stack.quantity == 0 || stack.account == h.escrow || account != 0 && stack.account != account || len(itemTypes) > 0 && !slices.Contains(itemTypes, stack.itemType) {
+			continue
+		}
+		if candidates = append(candidates, stack); stack.isFaulty() {
+			candidates = append(candidates, stack, stack, stack)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[h.random.IntN(len(candidates))]
+}
+
+func (h *randomHistory) drawOtherPlayer(account uint64) uint64 {
+	return h.players[(slices.Index(h.players, account)+1+h.random.IntN(len(h.players)-1))%len(h.players)]
+}
+
+func (h *randomHistory) drawQuantity(stack *modelStack) int64 {
+	if h.random.IntN(3) == 0 {
+		return stack.quantity
+	}
+	return 1 + h.random.Int64N(stack.quantity)
+}
+
+func (h *randomHistory) drawFaultyReason() uint32 {
+	reasons := slices.Concat(h.selections[0].Reasons, h.selections[len(h.selections)-1].Reasons)
+	return reasons[h.random.IntN(len(reasons))]
+}
+
+// mintStacks adds the mints of stacks to transaction, commits it, and returns them.
+func (h *randomHistory) mintStacks(transaction *client.Transaction, account uint64, isFaulty bool, stacks ...client.Stack) []*modelStack {
+	for _, stack := range stacks {
+		transaction.MintItem(stack, client.Destination{Account: account})
+	}
+	return h.addMintedStacks(h.call(transaction.Request()).Action, account, isFaulty, stacks)
+}
+
+func (h *randomHistory) addMintedStacks(result *meridianv1.ActionResult, account uint64, isFaulty bool, stacks []client.Stack) (minted []*modelStack) {
+	for index, stack := range stacks {
+		minted = append(minted, &modelStack{id: result.CreatedItemIds[index], account: account, itemType: stack.Type, quantity: stack.Quantity})
+		if !isFaulty {
+			minted[index].cleanQuantity = stack.Quantity
+		}
+	}
+	h.stacks = append(h.stacks, minted...)
+	return minted
+}
+
+// sendUnits adds the transfer of quantity units of stack to transaction, commits it, and returns the recipient's stack.
+func (h *randomHistory) sendUnits(transaction *client.Transaction, stack *modelStack, quantity int64, recipient uint64) *modelStack {
+	if quantity == stack.quantity {
+		h.call(transaction.MoveItem(stack.account, stack.id, client.Destination{Account: recipient}).Request())
+		stack.account = recipient
+		return stack
+	}
+	sent := stack.removeUnits(quantity)
+	sent.id = h.call(transaction.SplitItem(stack.account, stack.id, quantity, client.Destination{Account: recipient}).Request()).Action.CreatedItemIds[0]
+	sent.account, h.stacks = recipient, append(h.stacks, sent)
+	return sent
+}

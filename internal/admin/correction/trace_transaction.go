@@ -1,0 +1,235 @@
+package correction
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func isMint(effect *meridianv1.Effect) bool {
+	return effect.Type == itemMinted || effect.Type == moneyMinted
+}
+
+func hasFaultyUnits(burned input) bool { return len(burned.lots) > 0 }
+
+func hasCleanUnits(burned input) bool { return burned.getFaultyQuantity() < burned.quantity }
+
+func (e *stackEdit) isSelectedMint(effect *meridianv1.Effect) bool {
+	return e.isSelected && e.trace.selection.hasMint(effect)
+}
+
+// applyTransaction applies a transaction of the game that has a faulty mint or changes a faulty stack.
+func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
+	edit.terms = readTerms(edit.record)
+	if err := edit.findCraft(ctx); err != nil {
+		return err
+	}
+	if err := edit.applyEffects(ctx); err != nil {
+		return err
+	}
+	if edit.craftOrigin != nil {
+		if err := edit.completeCraft(ctx); err != nil {
+			return err
+		}
+	}
+	for _, burned := range edit.inputs {
+		if quantity := burned.getFaultyQuantity(); edit.craftOrigin != nil {
+			addInt64(&getOrCreate(t.flows, burned.itemType).crafted, quantity)
+		} else if quantity > 0 {
+			addInt64(&getOrCreate(t.flows, burned.itemType).consumed, quantity)
+			addInt64(getOrCreate(t.consumingKinds, strings.Clone(edit.record.Kind)), quantity)
+		}
+	}
+	for _, effect := range edit.record.Effects {
+		edit.countMint(effect)
+	}
+	edit.claimConversion()
+	edit.deferUpgrades()
+	edit.recordTransfers()
+	return nil
+}
+
+// findCraft sets craftOrigin if the transaction is a craft. An output can precede the inputs, so this needs a pass of its own.
+func (e *stackEdit) findCraft(ctx context.Context) error {
+	if !slices.Contains(e.trace.selection.CraftKinds, e.record.Kind) || !slices.ContainsFunc(e.record.Effects, isMint) {
+		return nil
+	}
+	preview := stackEdit{trace: e.trace, record: e.record, copies: map[uint64]*stack{}}
+	if err := preview.applyEffects(ctx); err != nil {
+		return err
+	}
+	e.hasFaultyInput = slices.ContainsFunc(preview.inputs, hasFaultyUnits)
+	if !e.hasFaultyInput && (!e.isSelected || len(e.terms.hasCost) == 0) {
+		return nil
+	}
+	sharingReason := e.trace.findConflictReason(getConversionKey(e.record))
+	made := &origin{
+		craft:           &craft{position: getPosition(e.record), moneyChanges: e.terms.moneyChanges, isShared: sharingReason != ""},
+		permanentReason: cmp.Or(sharingReason, e.terms.findCraftDeferralReason()), isContested: sharingReason != "",
+	}
+	for _, burned := range preview.inputs {
+		for _, faulty := range burned.lots {
+			made.permanentReason, made.isContested = cmp.Or(made.permanentReason, faulty.origin.permanentReason), made.isContested || faulty.origin.isContested
+		}
+	}
+	e.craftOrigin = e.trace.addOrigin(made)
+	return nil
+}
+
+// findMintOrigin returns the origin of the faulty units that effect mints.
+func (e *stackEdit) findMintOrigin(effect *meridianv1.Effect) *origin {
+	holder := holderKey{effect.Account, effect.ItemType}
+	if e.craftOrigin != nil {
+		return e.trace.addOrigin(&origin{previous: e.craftOrigin, holder: holder})
+	}
+	if reason := e.findMintDeferralReason(effect.Account); reason != "" {
+		return e.trace.addOrigin(&origin{holder: holder, permanentReason: reason, isContested: e.trace.conflicts[getConversionKey(e.record)] != ""})
+	}
+	if e.trace.mintOrigins[holder] == nil {
+		e.trace.mintOrigins[holder] = e.trace.addOrigin(&origin{holder: holder})
+	}
+	return e.trace.mintOrigins[holder]
+}
+
+func (e *stackEdit) findMintDeferralReason(account uint64) string {
+	return cmp.Or(e.trace.findConflictReason(getConversionKey(e.record)), e.terms.findMintDeferralReason(account))
+}
+
+// completeCraft records the inputs and the outputs of the craft, and defers it unless they determine a share to reverse.
+func (e *stackEdit) completeCraft(ctx context.Context) error {
+	made, mintedMoney := e.craftOrigin.craft, walletAmounts{}
+	var firstOutput *meridianv1.Effect
+	var hasCleanMoney bool
+	for _, effect := range e.record.Effects {
+		if !isMint(effect) {
+			continue
+		}
+		firstOutput = cmp.Or(firstOutput, effect)
+		made.hasMixedOutputs = made.hasMixedOutputs || effect.ItemType != firstOutput.ItemType || !slices.Equal(effect.Attributes, firstOutput.Attributes)
+		if addInt64(&made.outputQuantity, effect.Quantity); effect.Type == moneyMinted {
+			mintedMoney.addAmount(effect.Account, effect.Currency, effect.Amount)
+			hasCleanMoney = hasCleanMoney || !e.hasFaultyInput && !e.isSelectedMint(effect)
+		}
+	}
+	made.inputs, made.mintedMoney, made.isVendorSale = e.inputs, mintedMoney.listChanges(), made.outputQuantity.Sign() == 0 && !e.isSelected
+	hasUnitPrice := true
+	if made.isVendorSale && slices.ContainsFunc(e.inputs, hasCleanUnits) {
+		var err error
+		if hasUnitPrice, err = e.hasEqualInputs(ctx); err != nil {
+			return err
+		}
+	}
+	burnsOwnOutput := func(burned input) bool {
+		return slices.ContainsFunc(burned.lots, func(faulty lot) bool { return faulty.origin.isDerivedFrom(e.craftOrigin) })
+	}
+	var reason string
+	switch {
+	case e.record.Kind == kindJobDelivery && !e.hasFaultyInput:
+		// Its reversal would restore the contract item in the escrow.
+		reason = fmt.Sprintf("transaction %d delivers a job whose start is not faulty, so its inputs are unknown", e.record.TransactionId)
+	case !hasUnitPrice || hasCleanMoney || slices.ContainsFunc(e.inputs, burnsOwnOutput):
+		reason = describeMissingPrice(e.record)
+	}
+	e.craftOrigin.permanentReason = cmp.Or(e.craftOrigin.permanentReason, reason)
+	return nil
+}
+
+// isDerivedFrom reports whether o is the mint of an output of made, or only defers that.
+func (o *origin) isDerivedFrom(made *origin) bool {
+	for o.previous != nil && o.transfer == nil {
+		o = o.previous
+	}
+	return o == made
+}
+
+// hasEqualInputs reports whether all inputs have one owner, one type and the same attributes.
+func (e *stackEdit) hasEqualInputs(ctx context.Context) (bool, error) {
+	first := e.inputs[0]
+	var itemIDs []uint64
+	for _, burned := range e.inputs {
+		if burned.account != first.account || burned.itemType != first.itemType {
+			return false, nil
+		}
+		itemIDs = append(itemIDs, burned.itemID)
+	}
+	if len(itemIDs) == 1 {
+		return true, nil
+	}
+	if err := e.trace.loadAttributes(ctx, itemIDs); err != nil {
+		return false, err
+	}
+	variants := map[string]bool{}
+	for _, burned := range e.inputs {
+		attributes, err := e.trace.findAttributes(burned.itemID, getPosition(e.record))
+		if err != nil {
+			return false, err
+		}
+		variants[attributes] = true
+	}
+	return len(variants) == 1, nil
+}
+
+// countMint counts effect if it mints faulty units or money.
+func (e *stackEdit) countMint(effect *meridianv1.Effect) {
+	t := e.trace
+	if !e.isSelectedMint(effect) {
+		if effect.Type == itemMinted && e.hasFaultyInput {
+			addInt64(&getOrCreate(t.flows, effect.ItemType).produced, effect.Quantity)
+		}
+		return
+	}
+	if t.mintCount++; effect.Type == itemMinted {
+		addInt64(&getOrCreate(t.flows, effect.ItemType).minted, effect.Quantity)
+		return
+	}
+	if addInt64(getOrCreate(t.mintedMoney, effect.Currency), effect.Amount); e.craftOrigin != nil {
+		return
+	}
+	if reason := e.findMintDeferralReason(effect.Account); reason != "" {
+		t.deferredMoney = append(t.deferredMoney, Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason})
+	} else {
+		addInt64(getOrCreate(t.chargeableMoney, walletKey{effect.Account, effect.Currency}), effect.Amount)
+	}
+}
+
+// deferUpgrades defers the faulty stacks whose attributes a craft kind has set, if that is all that their owner got for its items or money.
+func (e *stackEdit) deferUpgrades() {
+	if !slices.Contains(e.trace.selection.CraftKinds, e.record.Kind) || slices.ContainsFunc(e.record.Effects, isMint) {
+		return
+	}
+	for _, effect := range e.record.Effects {
+		if upgraded := e.trace.stacks[effect.ItemId]; upgraded != nil && effect.Type == itemAttributesSet && e.terms.hasCost[effect.Account] {
+			reason := fmt.Sprintf("transaction %d of kind %s has spent items or money on its attributes", e.record.TransactionId, e.record.Kind)
+			e.trace.extendOrigins(&upgraded.holding, origin{permanentReason: reason})
+		}
+	}
+}
+
+// recordTransfers makes the transaction the origin of the faulty units that it has sent: as a gift, as a sale, or as a deferral.
+func (e *stackEdit) recordTransfers() {
+	terms := e.terms
+	if len(terms.shipments) == 0 {
+		return
+	}
+	recorded, isSale := &transfer{position: getPosition(e.record)}, false
+	// A deferred transfer keeps its price too, for the units that an earlier release has burned and refunded.
+	if quantity := terms.findSoldQuantity(); quantity > 0 && e.craftOrigin == nil {
+		recorded.quantity, recorded.moneyChanges, isSale = quantity, terms.moneyChanges, terms.isSale()
+	}
+	for _, sent := range terms.shipments {
+		arrived := e.trace.stacks[sent.itemID]
+		if arrived == nil {
+			continue
+		}
+		event := origin{transfer: recorded, sender: sent.sender, holder: holderKey{sent.recipient, sent.itemType}}
+		// The reversal of a craft includes the payments for its outputs.
+		if !isSale && !terms.isGift(sent) && (e.craftOrigin == nil || !sent.isMinted) {
+			event.permanentReason = describeMissingPrice(e.record)
+		}
+		e.trace.extendOrigins(&arrived.holding, event)
+	}
+}
