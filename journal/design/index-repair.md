@@ -46,5 +46,5 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 
 - A run whose catalog is lost is reported, but not rebuilt: other shards have objects with the same numbers, and a page does not name its shard. `TestKnownIssueRunWithoutItsCatalogIsNotRebuilt` shows it. Its failed read also holds back the repair of other damaged runs of that log.
 - Until the check has reached a gap, answers are as wrong as before the upgrade. So is the check of a UUIDv7 in the gap whose time is later than the run, until the repair, and in a merged shard's closed log until a restart.
-- The check of a fetched run knows only the replica's own segment size. It can miss a gap shorter than a segment that a replica with another size wrote.
+- The check of a fetched run waits for the first start with all segments. It knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
 - Requests that have executed twice stay so.
