@@ -77,7 +77,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s to %s.\n", describeBackup(manifest), options.Directory)
 		printCut(command, manifest)
-		printArchiveDependency(command, &backup.Backup{Manifest: manifest})
+		printArchiveDependency(command, &backup.Backup{Directory: options.Directory, Manifest: manifest})
 		return nil
 	}
 	return command
@@ -95,9 +95,18 @@ func describeBackup(manifest *meridianv1.BackupManifest) string {
 	return fmt.Sprintf("%d shards (%s) of cluster %s", len(manifest.Shards), humanize.IBytes(uint64(backup.SumBackupBytes(manifest))), manifest.ClusterId)
 }
 
+// checkArchiveDependency is NeedsArchive, with its error as a warning.
+func checkArchiveDependency(command *cobra.Command, checked *backup.Backup) (needsArchive bool) {
+	needsArchive, err := checked.NeedsArchive(command.Context())
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+	}
+	return needsArchive
+}
+
 func printArchiveDependency(command *cobra.Command, described *backup.Backup) {
-	if described.NeedsArchive() {
-		fmt.Fprintln(command.OutOrStdout(), "Its old history is only in the nodes' redundant archive, which a restore needs too.")
+	if checkArchiveDependency(command, described) {
+		fmt.Fprintln(command.OutOrStdout(), "A part of its old history is only in the nodes' redundant archive, which a restore needs too.")
 	}
 }
 

@@ -140,10 +140,11 @@ func (f *backupVerifyFlags) replayLocation(command *cobra.Command, location, dir
 
 func (f *backupVerifyFlags) verifyArchive(command *cobra.Command, source *backup.Backup) error {
 	if f.replay.download.Archive == nil {
-		if source.NeedsArchive() {
+		needsArchive, err := source.NeedsArchive(command.Context())
+		if needsArchive {
 			return errors.New("a part of the history is only in the archive of the backup's cluster: give the nodes' --archive")
 		}
-		return nil
+		return err
 	}
 	verifiedBytes, err := source.VerifyArchive(command.Context(), f.replay.download.Archive)
 	if err != nil {
@@ -156,7 +157,7 @@ func (f *backupVerifyFlags) verifyArchive(command *cobra.Command, source *backup
 // auditRestore runs a sandbox from source in directory, and audits it. That gets no archive, to which it would write.
 func auditRestore(command *cobra.Command, source *backup.Backup, directory string) (err error) {
 	options := node.SandboxOptions{
-		Release: getRelease(), Directory: directory, Restore: source.GetSource(), ShardCount: uint32(len(source.Manifest.Shards)),
+		Release: getRelease(), Directory: directory, Restore: source.GetSource(false), ShardCount: uint32(len(source.Manifest.Shards)),
 		MemoryLimitBytes: int64(node.FindDefaultMemoryLimit()),
 	}
 	if options.Logger, err = startLogger(command, "error", "text"); err != nil {

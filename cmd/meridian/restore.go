@@ -61,10 +61,10 @@ func newRestoreCommand() *cobra.Command {
 				fmt.Fprintln(command.ErrOrStderr(), "warning: an earlier release took this backup, and did not record whether actions were undecided at the seal. "+
 					"The restore aborts those of sessions. If the old cluster still runs, upgrade it and take another backup.")
 			}
-			options := flags.init
-			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
+			options, needsArchive := flags.init, checkArchiveDependency(command, source)
+			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(needsArchive), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
 			var nodeFlags string
-			if source.NeedsArchive() {
+			if needsArchive {
 				nodeFlags = " --archive ARCHIVE --archive-redundant"
 			}
 			if err := createCluster(command, options, nodeFlags); err != nil {

@@ -249,7 +249,7 @@ func TestSealedBackupNeedsNoConfirmationAndIsVerified(t *testing.T) {
 
 	opened, err := backup.Open(directory)
 	requireNoError(t, err)
-	source := opened.GetSource()
+	source := opened.GetSource(false)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "shard-1", opened.Manifest.Shards[0].Files[0].Path), []byte("damaged"), 0o600))
 	assertCommandFails(t, "is damaged", "restore", directory, "--cluster-dir", t.TempDir())
 	if err := backup.RestoreReplica(vfs.Default, source, 1, t.TempDir()); err == nil || !strings.Contains(err.Error(), "is damaged") {

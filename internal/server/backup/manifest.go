@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -14,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -176,8 +179,34 @@ func (b *Backup) MayHaveUndecidedActions() bool {
 	return b.hasUnverifiedSeal || b.IsSealed() && b.Manifest.FormatVersion == minFormatVersion
 }
 
-// NeedsArchive reports whether a part of the backup's history is only in the archive of its cluster.
-func (b *Backup) NeedsArchive() bool {
+// NeedsArchive reports whether the backup refers to segments or indexes in the archive of its cluster. It is false with an error.
+func (b *Backup) NeedsArchive(ctx context.Context) (bool, error) {
+	if b.hasDroppedSegments() {
+		return true, nil
+	}
+	// Only the rows list the archived indexes, which a restored replica reads once it has deleted its own.
+	var probe archiveProbe
+	_, err := b.VerifyArchive(ctx, &probe)
+	if probe.wasRead.Load() {
+		return true, nil
+	} else if err != nil {
+		return false, fmt.Errorf("cannot tell whether the backup needs the old nodes' redundant archive: %w", err)
+	}
+	return false, nil
+}
+
+// archiveProbe is an archive that fails each read.
+type archiveProbe struct {
+	history.ObjectStore
+	wasRead atomic.Bool
+}
+
+func (p *archiveProbe) ReadObject(string, int64, int64, io.Writer) error {
+	p.wasRead.Store(true)
+	return history.ErrArchiveUnavailable
+}
+
+func (b *Backup) hasDroppedSegments() bool {
 	return slices.ContainsFunc(b.Manifest.Shards, func(shard *meridianv1.ShardBackup) bool {
 		var names []string
 		for _, file := range shard.Files {
@@ -191,8 +220,8 @@ func areSealed(cuts []*meridianv1.ShardCut) bool {
 	return !slices.ContainsFunc(cuts, func(cut *meridianv1.ShardCut) bool { return !cut.Sealed })
 }
 
-// GetSource returns what the settings of a restored cluster hold of the backup.
-func (b *Backup) GetSource() *meridianv1.RestoreSource {
+// GetSource returns what the settings of a restored cluster hold of the backup. needsArchive is the result of NeedsArchive.
+func (b *Backup) GetSource(needsArchive bool) *meridianv1.RestoreSource {
 	slotMap := new(command.SlotMap)
 	for _, cut := range listCuts(b.Manifest) {
 		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
@@ -200,7 +229,7 @@ func (b *Backup) GetSource() *meridianv1.RestoreSource {
 		slotMap.Version = max(slotMap.Version, cut.SlotMapVersion)
 	}
 	return &meridianv1.RestoreSource{
-		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil), NeedsArchive: b.NeedsArchive(),
+		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil), NeedsArchive: needsArchive,
 		RestoreId:          query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID),
 		AncestorClusterIds: append(slices.Clone(b.Manifest.AncestorClusterIds), b.Manifest.ClusterId),
 	}

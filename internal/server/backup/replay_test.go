@@ -122,3 +122,26 @@ func TestFeedPositionsAfterARestoreToATime(t *testing.T) {
 		t.Fatalf("a position after the cut returned %v, expected %q", err, refusedPositionMessage)
 	}
 }
+
+func TestBackupThatRefersToAnArchivedIndexNeedsTheArchive(t *testing.T) {
+	archiveDirectory := clustertest.CreateRedundantArchive(t)
+	nodeArguments := []string{"--archive=" + archiveDirectory, "--archive-redundant", "--archive-local-size=3MiB", smallSegmentsOption}
+	old := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: nodeArguments})
+	old.addHistory(400)
+	// A split writes a run.
+	old.run("split", "--to", "2")
+	var directory string
+	old.waitUntil(func() error {
+		directory = filepath.Join(t.TempDir(), "backup")
+		old.run("backup", directory)
+		if output, err := runCommand(t, "backup", "verify", directory, "--archive", t.TempDir()); err == nil || !strings.Contains(output, ".run") {
+			return fmt.Errorf("the backup refers to no archived index: %s", output)
+		}
+		return nil
+	})
+	if paths, _ := filepath.Glob(filepath.Join(directory, "shard-*/history/0000000000.segment")); len(paths) != 2 {
+		t.Fatalf("the backup has the first segments %v, expected one for each shard", paths)
+	}
+	assertRestorePrintsArchiveFlags(t, 2, directory)
+	assertCommandFails(t, "give the nodes' --archive", "backup", "verify", directory)
+}
