@@ -30,12 +30,17 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	old.run("credential", "revoke", fmt.Sprint(scopes[slices.IndexFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" })].Id))
 	old.waitUntilAllNodesListARevocation()
 	follower.stop()
-	expected := describeScopes(slices.DeleteFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" || scope.Name == "expired" }))
+	expected := describeScopes(old.listCredentials())
+	oldToken, err := client.LoadCredentials(filepath.Join(old.Directory(), "service.json"))
+	requireNoError(t, err)
 
 	for _, source := range []string{location, old.takeBackup()} {
 		restored := restoreCluster(t, source)
 		if actual := describeScopes(restored.listCredentials()); !slices.Equal(actual, expected) {
 			t.Fatalf("the credentials are %q, expected %q", actual, expected)
+		}
+		if paths, _ := filepath.Glob(filepath.Join(restored.Directory(), "restored-credentials", "*")); len(paths) != 2 {
+			t.Fatalf("the restore wrote %v, expected only the two of zone", paths)
 		}
 		credentials, err := client.LoadCredentials(filepath.Join(restored.Directory(), "restored-credentials", "zone.json"))
 		requireNoError(t, err)
@@ -51,6 +56,10 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 			t.Fatalf("a request outside the credential's accounts returned %v, expected CODE_PERMISSION_DENIED", err)
 		}
 		instance.Close()
+		credentials.Token = oldToken.Token
+		if _, err := client.Dial(restored.ctx, client.Options{Credentials: credentials}); client.GetCode(err) != meridianv1.Code_CODE_UNAUTHENTICATED {
+			t.Fatalf("the old token of a restored ID returned %v, expected CODE_UNAUTHENTICATED", err)
+		}
 		requireNoError(t, restored.Stop())
 	}
 }
@@ -64,7 +73,9 @@ func (c *testCluster) listCredentials() []*meridianv1.Credential {
 func describeScopes(credentials []*meridianv1.Credential) (scopes []string) {
 	for _, credential := range credentials {
 		scope := credential.CloneVT()
-		scope.Id, scope.CreateTime = 0, 0
+		if scope.Role == meridianv1.Role_ROLE_JOIN {
+			scope.Id, scope.CreateTime = 0, 0
+		}
 		scopes = append(scopes, scope.String())
 	}
 	slices.Sort(scopes)

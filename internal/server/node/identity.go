@@ -84,15 +84,22 @@ func issueInitialCredentials(authority *auth.Authority, options InitOptions) (wr
 		if credential.Role == meridianv1.Role_ROLE_INSTANCE {
 			credential.Locations = auth.AllLocations()
 		}
-		file, err := authority.IssueCredentials(credential, options.Addresses)
+		credentials = append(credentials, credential)
+	}
+	now := authority.GetTime()
+	restored := selectRestoredCredentials(options.OldCredentials, credentials, now)
+	for _, credential := range credentials {
+		file, err := authority.RestoreCredentials(credential, options.Addresses)
 		if err != nil {
 			return nil, nil, err
 		}
-		credentials = append(credentials, credential)
-		writes = append(writes, func() error { return file.Save(clusterdir.GetCredentialPath(options.ClusterDirectory, name)) })
+		writes = append(writes, func() error {
+			return file.Save(clusterdir.GetCredentialPath(options.ClusterDirectory, credential.Name))
+		})
 	}
-	for name, credential := range selectRestoredCredentials(options.OldCredentials, credentials, authority.GetTime()) {
-		file, err := authority.IssueCredentials(credential, options.Addresses)
+	credentials = append(credentials, selectInvalidCredentials(options.OldCredentials, now)...)
+	for name, credential := range restored {
+		file, err := authority.RestoreCredentials(credential, options.Addresses)
 		if err != nil {
 			return nil, nil, fmt.Errorf("restore credential %q: %w", name, err)
 		}
