@@ -18,4 +18,4 @@ It exits if one knows the path, or if half of them are silent. The operator over
 
 **Cost.** A second machine that uses the same path for another disk needs that directory once. The first start at a path is not protected, nor is a path that only an earlier release has used.
 
-**Test.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`.
+**Test.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`. `TestEachLocationHasItsOwnReaderID` now creates `catalog` for its second backup at one path.

@@ -104,7 +104,7 @@ func TestEachLocationHasItsOwnReaderID(t *testing.T) {
 		return readerID
 	}
 	firstID, resumedID := runFollower(), runFollower()
-	requireNoError(t, os.RemoveAll(location))
+	requireNoError(t, errors.Join(os.RemoveAll(location), os.MkdirAll(filepath.Join(location, "catalog"), 0o700)))
 	if otherID := runFollower(); resumedID != firstID || otherID == firstID {
 		t.Fatalf("the reader IDs are %d, then %d, and %d for another backup at the same path", firstID, resumedID, otherID)
 	}

@@ -39,7 +39,8 @@ func openDirectoryLocation(ctx context.Context, path string, reader *logReader) 
 	// A protobuf string must be UTF-8.
 	reader.directory = strings.ToValidUTF8(absolutePath, "\uFFFD")
 	if location.verifyMount() != nil {
-		if err := verifyDirectoryIsNew(ctx, reader.view.nodes, reader.directory); err != nil {
+		// Another command may have begun the backup meanwhile.
+		if err := verifyDirectoryIsNew(ctx, reader.view.nodes, reader.directory); err != nil && location.verifyMount() != nil {
 			return nil, err
 		}
 	}
