@@ -16,7 +16,7 @@ A successful read clears the mark. Independently, a job starts only if the pinne
 [All other deletions and replacements](../design/deletion-conditions.md) were checked, and [harmed indexes are found and rebuilt](../design/index-repair.md). That costs about three reads for each old segment, once.
 `BenchmarkAppend` is unchanged within its noise (0.9 to 1.2 µs, against 1.0 to 1.4, on a busy machine).
 
-Three leads of the same tester are fixed with it. A local merge that failed for a transient cause kept its inputs from being deleted. One log's lasting error slowed all logs to a step in 10 s, which would also have slowed a repair.
+Three leads of the same tester are fixed with it. A second tester reproduced the last on real processes. A local merge that failed for a transient cause kept its inputs from being deleted. One log's lasting error slowed all logs to a step in 10 s, which would also have slowed a repair.
 `--archive-local-size` was divided by the flag's segment size instead of each log's. The first two have no test of their own.
 
 ## Test
