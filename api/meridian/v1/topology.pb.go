@@ -2630,6 +2630,10 @@ type TopologyMessage struct {
 	Stamp uint64 `protobuf:"fixed64,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The stamp of the receiver's last message, which tells the receiver that this one is no older.
 	EchoedStamp uint64 `protobuf:"fixed64,10,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
+	// How far the sender has received an update in parts. A release that accepts no parts leaves it unset.
+	Cursor *UpdateCursor `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The credentials after the receiver's cursor. The message with the last part has the rest of the changes in update.
+	Part *UpdatePart `protobuf:"bytes,12,opt,name=part,proto3" json:"part,omitempty"`
 	// The branches of the sender's version.
 	Branches      []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2736,9 +2740,138 @@ func (x *TopologyMessage) GetEchoedStamp() uint64 {
 	return 0
 }
 
+func (x *TopologyMessage) GetCursor() *UpdateCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *TopologyMessage) GetPart() *UpdatePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 func (x *TopologyMessage) GetBranches() []*TopologyBranch {
 	if x != nil {
 		return x.Branches
+	}
+	return nil
+}
+
+// UpdateCursor is a position in the credentials that changed after base_version, in the order of their IDs.
+type UpdateCursor struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The last ID that has been received, or 0.
+	AfterId uint64 `protobuf:"varint,2,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	// The version of the first part's sender. A credential up to after_id may have changed again since.
+	FirstVersion  uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateCursor) Reset() {
+	*x = UpdateCursor{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateCursor) ProtoMessage() {}
+
+func (x *UpdateCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateCursor.ProtoReflect.Descriptor instead.
+func (*UpdateCursor) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *UpdateCursor) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *UpdateCursor) GetAfterId() uint64 {
+	if x != nil {
+		return x.AfterId
+	}
+	return 0
+}
+
+func (x *UpdateCursor) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+type UpdatePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         *UpdateCursor          `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Credentials   []*CredentialRecord    `protobuf:"bytes,2,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePart) Reset() {
+	*x = UpdatePart{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePart) ProtoMessage() {}
+
+func (x *UpdatePart) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePart.ProtoReflect.Descriptor instead.
+func (*UpdatePart) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *UpdatePart) GetStart() *UpdateCursor {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UpdatePart) GetCredentials() []*CredentialRecord {
+	if x != nil {
+		return x.Credentials
 	}
 	return nil
 }
@@ -2776,7 +2909,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2921,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2934,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -3081,7 +3214,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3226,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3239,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -3153,7 +3286,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3298,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3311,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -3456,7 +3589,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +
-	"matchIndex\"\xcd\x03\n" +
+	"matchIndex\"\xad\x04\n" +
 	"\x0fTopologyMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
@@ -3469,8 +3602,18 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"cache_lost\x18\b \x01(\bR\tcacheLost\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
 	"\fechoed_stamp\x18\n" +
-	" \x01(\x06R\vechoedStamp\x127\n" +
-	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"\xc9\x06\n" +
+	" \x01(\x06R\vechoedStamp\x121\n" +
+	"\x06cursor\x18\v \x01(\v2\x19.meridian.v1.UpdateCursorR\x06cursor\x12+\n" +
+	"\x04part\x18\f \x01(\v2\x17.meridian.v1.UpdatePartR\x04part\x127\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"q\n" +
+	"\fUpdateCursor\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x19\n" +
+	"\bafter_id\x18\x02 \x01(\x04R\aafterId\x12#\n" +
+	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\"~\n" +
+	"\n" +
+	"UpdatePart\x12/\n" +
+	"\x05start\x18\x01 \x01(\v2\x19.meridian.v1.UpdateCursorR\x05start\x12?\n" +
+	"\vcredentials\x18\x02 \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\"\xc9\x06\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
@@ -3526,7 +3669,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -3555,10 +3698,12 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*ReplicaReport)(nil),    // 24: meridian.v1.ReplicaReport
 	(*MemberReport)(nil),     // 25: meridian.v1.MemberReport
 	(*TopologyMessage)(nil),  // 26: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 27: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 28: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 29: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 30: meridian.v1.Credential
+	(*UpdateCursor)(nil),     // 27: meridian.v1.UpdateCursor
+	(*UpdatePart)(nil),       // 28: meridian.v1.UpdatePart
+	(*TopologyRequest)(nil),  // 29: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 30: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 31: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 32: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
@@ -3582,7 +3727,7 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	18, // 18: meridian.v1.GroupRecord.merge:type_name -> meridian.v1.ShardMerge
 	7,  // 19: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
 	17, // 20: meridian.v1.ShardMerge.merged:type_name -> meridian.v1.GroupRecord
-	30, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	32, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
 	1,  // 22: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
 	3,  // 23: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
 	24, // 24: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
@@ -3591,23 +3736,27 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	4,  // 27: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
 	10, // 28: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
 	23, // 29: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	27, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	29, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	11, // 32: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	16, // 33: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	16, // 34: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	30, // 35: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	17, // 36: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	28, // 37: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 38: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	20, // 39: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
-	13, // 40: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
-	23, // 41: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	31, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	27, // 32: meridian.v1.TopologyMessage.cursor:type_name -> meridian.v1.UpdateCursor
+	28, // 33: meridian.v1.TopologyMessage.part:type_name -> meridian.v1.UpdatePart
+	11, // 34: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	27, // 35: meridian.v1.UpdatePart.start:type_name -> meridian.v1.UpdateCursor
+	22, // 36: meridian.v1.UpdatePart.credentials:type_name -> meridian.v1.CredentialRecord
+	16, // 37: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	16, // 38: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	32, // 39: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	17, // 40: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	30, // 41: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 42: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	20, // 43: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
+	13, // 44: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
+	23, // 45: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3616,7 +3765,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[26].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[28].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3638,7 +3787,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

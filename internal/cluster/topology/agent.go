@@ -44,6 +44,7 @@ type Agent struct {
 	evacuation evacuation
 	cache      cacheWriter
 	freshness  freshnessTracker
+	transfer   updateTransfer
 	requests   []*pendingRequest
 	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
 	progress, previousProgress map[replica.GroupID]leaderProgress
@@ -67,6 +68,7 @@ func NewAgent(options Options) *Agent {
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: cmp.Or(options.Incarnation, options.Runtime.Random()|1)}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
 	a.evacuation.agent = a
+	a.transfer = updateTransfer{agent: a, peers: map[platform.NodeID]*transferPeer{}, cursor: &meridianv1.UpdateCursor{}}
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
@@ -138,6 +140,7 @@ func (a *Agent) runTick() {
 		a.controller.runTick()
 	}
 	a.freshness.runTick()
+	a.transfer.runTick()
 	a.cache.saveIfDue()
 	a.queue.PostAfter(a.options.Tuning.TickInterval, a.runTick)
 }
@@ -159,6 +162,7 @@ func (a *Agent) adoptState(next State) {
 		return
 	}
 	a.state.Store(next.Topology)
+	a.transfer.discardParts()
 	a.options.OnChange(next, changes)
 	a.cache.handleChanges(changes)
 	if a.host != nil {
@@ -230,6 +234,7 @@ func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.Top
 	message.Version, message.Branches, message.Leader = a.State().Version, a.State().Branches, uint32(a.localLeader)
 	message.Authoritative, message.CacheLost = a.controller != nil && a.controller.isAuthoritative(), a.GetFreshness() == FreshnessLost
 	message.Stamp, message.EchoedStamp = a.freshness.getStamp(), a.freshness.peerStamps[destination]
+	message.Cursor = a.transfer.cursor
 	if destination == a.options.NodeID {
 		a.queue.Post(func() { a.handleMessage(destination, message) })
 		return true
@@ -240,8 +245,9 @@ func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.Top
 // sendReply sends response, which may be nil, and the changes after the destination's version.
 func (a *Agent) sendReply(destination platform.NodeID, version uint64, response *meridianv1.TopologyResponse) {
 	message := &meridianv1.TopologyMessage{Response: response}
-	if state := a.State(); state.Version > version {
-		message.Update = state.GetChanges(version)
+	if state := a.State(); state.Version > version && !a.transfer.addChanges(destination, message, state.GetChanges(version)) && response.GetReport() == nil {
+		// Only the answer to a poll may precede its changes. The destination repeats any other request.
+		message.Response = nil
 	}
 	a.sendMessage(destination, message)
 }
@@ -257,7 +263,7 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 		if err := message.UnmarshalVT(frame); err != nil || a.host == nil {
 			return
 		}
-		if message.Update != nil {
+		if message.Update != nil || message.Part != nil {
 			a.updateCount++
 			a.updateBytes += uint64(len(frame))
 		}
@@ -266,7 +272,7 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 }
 
 func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
-	a.adoptChanges(message.Update)
+	a.adoptChanges(a.transfer.receiveChanges(source, message))
 	if a.State().FindNode(uint32(source)) == nil {
 		a.unknownPeer.Store(uint32(source))
 	}

@@ -48,6 +48,7 @@ type testNode struct {
 type traffic struct {
 	frameCounts, byteCounts [platform.ServiceTopology + 1]int
 	destinations            map[platform.NodeID]bool
+	maxFrameBytes           int
 }
 
 // countingNetwork adds each frame to traffic.
@@ -59,9 +60,12 @@ type countingNetwork struct {
 func (n countingNetwork) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
 	n.traffic.frameCounts[service]++
 	n.traffic.destinations[destination] = true
+	frameBytes := 0
 	for _, part := range parts {
-		n.traffic.byteCounts[service] += len(part)
+		frameBytes += len(part)
 	}
+	n.traffic.byteCounts[service] += frameBytes
+	n.traffic.maxFrameBytes = max(n.traffic.maxFrameBytes, frameBytes)
 	return n.Network.Send(destination, service, parts...)
 }
 
@@ -85,8 +89,8 @@ func newTestJoin(index, rackCount int) *meridianv1.JoinRequest {
 	return &meridianv1.JoinRequest{Location: newLocation(index, rackCount), JoinKey: uint64(1000 + index), Incarnation: uint64(2001 + 2*index)}
 }
 
-func newTestFormation(t testing.TB, settings *meridianv1.ClusterSettings) *Formation {
-	unformed, err := NewUnformedState(settings, nil)
+func newTestFormation(t testing.TB, settings *meridianv1.ClusterSettings, credentials ...*meridianv1.Credential) *Formation {
+	unformed, err := NewUnformedState(settings, credentials)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,8 +98,8 @@ func newTestFormation(t testing.TB, settings *meridianv1.ClusterSettings) *Forma
 }
 
 // startFormingCluster returns a cluster that its first replicaCount nodes have just formed. None of them has run yet.
-func startFormingCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
-	c, formation := newEmptyCluster(t), newTestFormation(t, newTestSettings(nodeCount, shardCount, replicaCount))
+func startFormingCluster(t testing.TB, nodeCount, shardCount, replicaCount int, credentials ...*meridianv1.Credential) *testCluster {
+	c, formation := newEmptyCluster(t), newTestFormation(t, newTestSettings(nodeCount, shardCount, replicaCount), credentials...)
 	for index := 1; index < replicaCount; index++ {
 		_, err := formation.AddJoin(newTestJoin(index, replicaCount))
 		c.check(err)

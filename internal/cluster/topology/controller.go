@@ -13,6 +13,9 @@ const (
 	maxQueuedRequestCount = 2 * MaxNodeCount
 	// announcementTickCount is the period of the messages to a silent node.
 	announcementTickCount = 5
+	// maxWholeInitialBytes is the most credentials that the first version logs in one entry, which earlier releases can apply.
+	// It leaves room for the other records in a frame of the transport.
+	maxWholeInitialBytes = 60 << 20
 )
 
 // controller decides the changes to the topology during one period of leadership of the topology group.
@@ -54,10 +57,24 @@ func startController(agent *Agent, group replica.Group, leadership replica.Leade
 		agent: agent, group: group, leadership: leadership, logger: agent.options.Logger, state: state, pushedVersion: state.Version,
 		observer: newObserver(agent.options.Tuning, agent.tick), loads: newLoadTracker(agent.options.Tuning),
 	}
-	if state.Version == 0 && agent.State().Version == 1 {
-		c.propose(agent.State())
-	}
+	c.proposeInitialState()
 	return c
+}
+
+// proposeInitialState logs the first version, unless the group has it. The credentials of a restore may need entries of their own before it.
+func (c *controller) proposeInitialState() {
+	initial := c.agent.State()
+	if c.state.Version != 0 || initial.Version != 1 {
+		return
+	}
+	entry := initial.GetChanges(0)
+	isWhole := len(takePart(entry.Credentials, maxWholeInitialBytes)) == len(entry.Credentials)
+	entry.Credentials = entry.Credentials[len(c.state.Credentials):]
+	if part := takePart(entry.Credentials, maxPartBytes); !isWhole && len(part) < len(entry.Credentials) {
+		entry = &meridianv1.Topology{BaseVersion: initialPartBaseVersion, Credentials: part}
+	}
+	c.isProposing = true
+	c.group.Propose(c.leadership, encodeMessage(entry))
 }
 
 // isAuthoritative is false once another node has supplied a version that this replica has not committed. Unless that is
@@ -150,6 +167,7 @@ func (c *controller) handleCommit(state State) {
 	c.state, c.isProposing = state, false
 	c.answerRequests(c.proposed)
 	c.proposed = nil
+	c.proposeInitialState()
 	c.pushChanges()
 	// Planning too, because a steady stream of requests could otherwise occupy every tick.
 	if len(c.queued) > 0 {
@@ -172,7 +190,13 @@ func (c *controller) pushChanges() {
 	}
 	changes := c.state.GetChanges(c.pushedVersion)
 	c.pushTick, c.pushedVersion = tick, c.state.Version
-	frame := encodeMessage(&meridianv1.TopologyMessage{Version: c.state.Version, Branches: c.state.Branches, Leader: uint32(c.agent.options.NodeID), Update: changes})
+	if len(takePart(changes.Credentials, maxPartBytes)) < len(changes.Credentials) {
+		// A node that lacks them asks for them, and gets them in parts.
+		changes = nil
+	}
+	frame := encodeMessage(&meridianv1.TopologyMessage{
+		Version: c.state.Version, Branches: c.state.Branches, Leader: uint32(c.agent.options.NodeID), Update: changes, Cursor: c.agent.transfer.cursor,
+	})
 	for _, node := range c.state.Nodes {
 		if id := platform.NodeID(node.Id); id != c.agent.options.NodeID && c.observer.isLive(node.Id) {
 			c.agent.options.Network.Send(id, platform.ServiceTopology, frame)

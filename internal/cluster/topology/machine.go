@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +16,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
-const checkpointFileName = "checkpoint"
+const (
+	checkpointFileName = "checkpoint"
+	// initialPartBaseVersion marks an entry that only adds credentials to the first version, ahead of its entry. A release that
+	// does not know such entries stops at that base version, and so does not drop them.
+	initialPartBaseVersion = math.MaxUint64
+)
 
 // machine is the topology group's replica.Machine. A log entry is the changes from one version to the
 // next, already validated by the controller, so applying it is the merge that every cache also uses.
@@ -56,10 +63,14 @@ func (a *Agent) OpenMachine(files vfs.FS, directory string, group replica.Group)
 
 func (m *machine) Apply(index uint64, data []byte) {
 	changes := &meridianv1.Topology{}
-	if err := changes.UnmarshalVT(data); err != nil || changes.BaseVersion != m.state.Version {
+	switch err := changes.UnmarshalVT(data); {
+	case err == nil && changes.BaseVersion == m.state.Version:
+		m.state = m.state.merge(changes)
+	case err == nil && changes.BaseVersion == initialPartBaseVersion && m.state.Version == 0:
+		m.state = State{&meridianv1.Topology{Credentials: slices.Concat(m.state.Credentials, changes.Credentials)}}
+	default:
 		panic(fmt.Sprintf("topology entry %d has base version %d, expected %d (decoding error: %v)", index, changes.BaseVersion, m.state.Version, err))
 	}
-	m.state = m.state.merge(changes)
 	m.publishState()
 }
 
