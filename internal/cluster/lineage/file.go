@@ -11,6 +11,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -93,7 +94,10 @@ func (f *slotFile) writePayload(payload []byte) (err error) {
 	slot = append(slot, payload...)
 	slot = codec.AppendFixed64(slot, xxh3.Hash(slot))
 	if 2*len(slot) <= f.slotBytes {
-		err = f.overwriteSlot(sequence, slot)
+		if err = f.overwriteSlot(sequence, slot); err != nil && !errors.Is(err, topology.ErrSyncFailed) && !diskio.IsTransient(err) {
+			// The fault may be in the file's own blocks.
+			err = f.allocateSlots(sequence, slot)
+		}
 	} else if err = f.allocateSlots(sequence, slot); err != nil && !errors.Is(err, topology.ErrSyncFailed) && len(slot) <= f.slotBytes {
 		err = f.overwriteSlot(sequence, slot)
 	}

@@ -25,6 +25,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 const (
@@ -172,8 +173,8 @@ func (r *Registry) scheduleSave(delay time.Duration) {
 	})
 }
 
-// SaveChanges writes the file, unless it is up to date. A failed fsync stops the node. Any other failure is repeated until
-// the write succeeds. No peer is refused meanwhile, but the frames of the replicas wait if a peer's lineage is not saved.
+// SaveChanges writes the file, unless it is up to date. A write that lacks space, descriptors or memory is repeated until it succeeds.
+// No peer is refused meanwhile, but the frames of the replicas wait if a peer's lineage is not saved. Any other failure stops the node.
 func (r *Registry) SaveChanges() {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
@@ -184,7 +185,7 @@ func (r *Registry) SaveChanges() {
 		return
 	}
 	err := r.file.writePayload(encodeHistories(histories))
-	if errors.Is(err, topology.ErrSyncFailed) {
+	if errors.Is(err, topology.ErrSyncFailed) || err != nil && !diskio.IsTransient(err) {
 		r.runtime.Fatal(fmt.Errorf("record the lineages: %w", err))
 		return
 	}

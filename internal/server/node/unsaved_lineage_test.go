@@ -32,15 +32,15 @@ func TestNewLineageRecoversOnlyOnceItsPeersHaveSavedIt(t *testing.T) {
 	recoveryCount := c.countInLog(rebooted, recoveryMessage)
 	c.check(rebooted.Restart())
 	for _, peer := range peers {
-		for ; c.countInLog(peer, "cannot record the lineages") == 0; time.Sleep(10 * time.Millisecond) {
-			c.check(c.ctx.Err())
-		}
+		c.waitForExit(peer)
+		c.expectInLog(peer, "record the lineages")
 	}
 	if time.Sleep(observationTime); c.countInLog(rebooted, recoveryMessage) > recoveryCount {
 		t.Fatal("a replica has recovered, although no peer has saved its node's lineage")
 	}
 	for _, peer := range peers {
 		c.check(os.Remove(filepath.Join(peer.DataDirectory, "lineages")))
+		c.check(peer.Restart())
 	}
 	for ; c.countInLog(rebooted, recoveryMessage) == recoveryCount; time.Sleep(10 * time.Millisecond) {
 		c.check(c.ctx.Err())
