@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -128,4 +131,43 @@ func TestNodeStartsOnceAnotherProcessReleasesItsLocks(t *testing.T) {
 		c.check(release())
 	}
 	c.waitUntilHealthy()
+}
+
+func TestCopyFromBeforeARotationDoesNotStart(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	arguments, _ := c.copyNode(c.Nodes()[0])
+	c.expectOutput("generation 1 are trusted beside", "authority", "rotate")
+	copied := exec.CommandContext(c.ctx, clustertest.GetBinary(t), arguments...)
+	output, err := copied.StderrPipe()
+	c.check(err)
+	c.check(copied.Start())
+	defer func() { _, _ = copied.Process.Kill(), copied.Wait() }()
+	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "node started"); {
+		if strings.Contains(lines.Text(), "node 1 is already running at") {
+			return
+		}
+	}
+	t.Fatal("the copy has started or ended without a refusal that names node 1")
+}
+
+func TestCopyThatIsStoppedDuringItsProbeDoesNotTakeOver(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	original := c.Nodes()[0]
+	arguments, _ := c.copyNode(original)
+	// The copy asks this seed, which never answers, before it probes the original.
+	seed, err := net.Listen("tcp", "127.0.0.1:0")
+	c.check(err)
+	defer seed.Close()
+	var output bytes.Buffer
+	copied := exec.CommandContext(c.ctx, clustertest.GetBinary(t), append(arguments, "--join", seed.Addr().String())...)
+	copied.Stderr = &output
+	c.check(copied.Start())
+	socket, err := seed.Accept()
+	c.check(err)
+	defer socket.Close()
+	c.check(copied.Process.Signal(syscall.SIGTERM))
+	// If the signal comes only after the probe, the copy fails with a refusal.
+	if _ = copied.Wait(); strings.Contains(output.String(), "node started") {
+		t.Fatalf("the copy has started beside the original: %s", &output)
+	}
 }

@@ -54,11 +54,19 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 			return nil
 		}
 	}
-	for _, address := range p.findDeclaredAddresses(ctx) {
+	addresses, err := p.findDeclaredAddresses(ctx)
+	if err != nil {
+		return err
+	}
+	for _, address := range addresses {
 		if transport.IsNodeRunning(ctx, options, address) {
 			return fmt.Errorf("node %d is already running at %s, so %s is a copy of its data directory: to add a node, start it with --join and an empty directory",
 				options.NodeID, address, directory)
 		}
+	}
+	if ctx.Err() != nil {
+		// An interrupted probe does not show that the node runs nowhere else.
+		return ctx.Err()
 	}
 	if errors.Is(positionError, replica.ErrPositionInUse) {
 		return fmt.Errorf("node %d is already running on this machine, from a copy of %s: %w", options.NodeID, directory, positionError)
@@ -77,11 +85,13 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 }
 
 // findDeclaredAddresses returns the node's peer address in the cached topology, and in any newer one that other nodes have.
-func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string) {
+// It also applies their keys: a running original may present a certificate of a rotation that this directory has missed.
+func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string, err error) {
 	var mutex sync.Mutex
 	addAddress := func(records *meridianv1.Topology) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		err = errors.Join(err, p.authority.ApplyState(records.Authority))
 		address := topology.State{Topology: records}.FindNode(p.identity.Node).GetLocation().GetPeerAddress()
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
@@ -89,14 +99,14 @@ func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string
 	}
 	addAddress(p.cached.Topology)
 	if p.hasJoined {
-		return addresses
+		return addresses, err
 	}
 	p.askSeeds(ctx, p.listContacts(p.cached), &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version}, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {
 		if response.TopologyChanges != nil {
 			addAddress(response.TopologyChanges)
 		}
 	})
-	return addresses
+	return addresses, err
 }
 
 // handleSupersession stops the node, and keeps it from starting again.

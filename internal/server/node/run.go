@@ -126,6 +126,9 @@ func Run(ctx context.Context, config Config) error {
 		p.logger.Info("the timer slack stays at its default, which costs CPU", "cause", err)
 	}
 	if err := p.start(ctx); err != nil {
+		if errors.Is(err, ctx.Err()) {
+			return nil
+		}
 		return err
 	}
 	go p.archiver.MeasureGrowth(ctx, p.measureHistorySizes)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,7 +60,8 @@ func (p *process) refuseEarlierRelease(ctx context.Context, options transport.Op
 				"stop all nodes before you start the new binary; this node's data is unchanged", node.Id, node.Location.PeerAddress)
 		})
 	}
-	return probes.Wait()
+	// An interrupted probe does not show that no such node runs.
+	return cmp.Or(probes.Wait(), ctx.Err())
 }
 
 // verifyJoin asks a seed whether a node with binary may join. It returns a gRPC status error.
