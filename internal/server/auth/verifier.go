@@ -37,6 +37,8 @@ type Verifier struct {
 	// revokedIDs has the keys of revoked, in the order of their addition.
 	revokedIDs []uint64
 	grants     map[*grant]struct{}
+	// connections holds the arguments of TrackConnection.
+	connections map[*atomic.Pointer[meridianv1.Credential]]struct{}
 }
 
 // grant is a call or a stream that is running under a credential.
@@ -51,6 +53,7 @@ type credentialKey struct{}
 func NewVerifier(authority *Authority) *Verifier {
 	return &Verifier{
 		AwaitTime: func(context.Context) error { return nil }, authority: authority, revoked: map[uint64]struct{}{}, grants: map[*grant]struct{}{},
+		connections: map[*atomic.Pointer[meridianv1.Credential]]struct{}{},
 		GetTimeBounds: func() (int64, int64) {
 			now := authority.GetTime().UnixNano()
 			return now, now
@@ -94,6 +97,18 @@ func (v *Verifier) cancelIfUntrusted(active *grant) {
 	}
 }
 
+// TrackConnection counts the credential in latest as in use until ctx ends, also between its calls. latest must not hold nil.
+func (v *Verifier) TrackConnection(ctx context.Context, latest *atomic.Pointer[meridianv1.Credential]) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.connections[latest] = struct{}{}
+	context.AfterFunc(ctx, func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		delete(v.connections, latest)
+	})
+}
+
 // ListOutdatedCredentials returns up to maxCount IDs that are in use with a token of an earlier generation than the signing one.
 func (v *Verifier) ListOutdatedCredentials(maxCount int) (ids []uint64) {
 	ring := v.authority.ring.Load()
@@ -102,10 +117,20 @@ func (v *Verifier) ListOutdatedCredentials(maxCount int) (ids []uint64) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	addIfOutdated := func(credential *meridianv1.Credential) {
+		_, isRevoked := v.revoked[credential.Id]
+		isOutdated := credential.KeyGeneration < ring.getSigningKeys().generation && credential.Role != meridianv1.Role_ROLE_JOIN && !isRevoked
+		if isOutdated && len(ids) < maxCount && !slices.Contains(ids, credential.Id) {
+			ids = append(ids, credential.Id)
+		}
+	}
 	for active := range v.grants {
-		isOutdated := active.credential.KeyGeneration < ring.getSigningKeys().generation && active.credential.Role != meridianv1.Role_ROLE_JOIN
-		if isOutdated && len(ids) < maxCount && !slices.Contains(ids, active.credential.Id) {
-			ids = append(ids, active.credential.Id)
+		addIfOutdated(active.credential)
+	}
+	for latest := range v.connections {
+		// The token of an idle connection may be from before the previous rotation, and so be refused already.
+		if credential := latest.Load(); credential.KeyGeneration >= ring.trusted[0].generation {
+			addIfOutdated(credential)
 		}
 	}
 	return ids

@@ -27,7 +27,7 @@ func (g *Gateway) authorizeToken(parent context.Context, connection *clientConne
 	if err != nil {
 		return nil, nil, describeInterruption(err)
 	}
-	connection.acceptToken()
+	g.acceptToken(connection, auth.GetCredential(ctx))
 	if failure = requireRole(auth.GetCredential(ctx), role, "this endpoint"); failure != nil {
 		release()
 		return nil, nil, failure

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/peer"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/eventloop"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -54,6 +55,8 @@ type clientConnection struct {
 
 	handshake *handshakes.Handshake
 	hasToken  atomic.Bool
+	// credential is that of the latest valid token.
+	credential atomic.Pointer[meridianv1.Credential]
 	// tokenWait ends with ctx, or at the first valid token.
 	tokenWait    context.Context
 	endTokenWait context.CancelFunc
@@ -108,10 +111,12 @@ func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
 	return c
 }
 
-// acceptToken records that the connection has presented a valid token.
-func (c *clientConnection) acceptToken() {
+// acceptToken records that c has presented a valid token of credential.
+func (g *Gateway) acceptToken(c *clientConnection, credential *meridianv1.Credential) {
+	c.credential.Store(credential)
 	if !c.hasToken.Swap(true) {
 		c.endTokenWait()
+		g.options.Verifier.TrackConnection(c.ctx, &c.credential)
 	}
 }
 

@@ -112,3 +112,18 @@ func TestFinishClaimsOnlyWhatItHasDone(t *testing.T) {
 	c.check(c.Nodes()[2].Kill())
 	c.expectRefusal("may accept earlier tokens", "authority", "rotate", "--finish")
 }
+
+// A continuous backup makes only short calls.
+func TestFinishIsRefusedWhileAConnectionWithAnOldTokenIsBetweenCalls(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	credentials, err := c.LoadCredentials("reader")
+	c.check(err)
+	connection, err := credentials.DialGRPC(c.Nodes()[0].ClientAddress)
+	c.check(err)
+	defer connection.Close()
+	_, err = meridianv1.NewClusterClient(connection).GetStatus(c.ctx, &meridianv1.GetStatusRequest{})
+	c.check(err)
+	c.expectOutput("generation 1 are trusted beside", "authority", "rotate")
+	c.reissueCredentials()
+	c.expectRefusal(`"reader (ID`, "authority", "rotate", "--finish")
+}
