@@ -39,9 +39,10 @@ metadata:
 spec:
   serviceName: meridian
   replicas: 6
-  # No node of a new cluster is ready before the others run. An update still replaces one pod at a time.
+  # No node of a new cluster is ready before the others run.
   podManagementPolicy: Parallel
-  updateStrategy: {type: RollingUpdate}
+  # With that policy a rolling update would stop a pod while one with a lower ordinal is down, whatever the disruption budget is.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: meridian}
   template:
