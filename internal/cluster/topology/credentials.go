@@ -5,11 +5,23 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
-// maxCredentialCount bounds the credentials that are neither revoked nor expired. With that many records, the expired
-// ones are deleted. It allows 100,000 instances to replace theirs.
-const maxCredentialCount = 200_000
+const (
+	// maxCredentialCount bounds the credentials that are neither revoked nor expired. With that many records, the expired
+	// ones are deleted. It allows 100,000 instances to replace theirs.
+	maxCredentialCount = 200_000
+	// maxVersion5CredentialCount is the limit of the releases to which a cluster can return before cluster version 6.
+	maxVersion5CredentialCount = 20_000
+)
+
+func (s State) getMaxCredentialCount() int {
+	if s.Active() < clusterversion.Version6 {
+		return maxVersion5CredentialCount
+	}
+	return maxCredentialCount
+}
 
 // FindCredential returns the credential with id, or nil.
 func (s State) FindCredential(id uint64) *meridianv1.Credential {
@@ -58,7 +70,7 @@ func (p *planner) storeCredential(credential *meridianv1.Credential) error {
 		return nil
 	case credential.GetRevoked() && isPermanentOperator(stored, p.Authority) && p.countPermanentOperators(p.Authority) == 1:
 		return fmt.Errorf("credential %d is the last operator credential that never expires: create another one first", credential.Id)
-	case stored == nil && !credential.GetRevoked() && len(p.Credentials) >= maxCredentialCount:
+	case stored == nil && !credential.GetRevoked() && len(p.Credentials) >= p.getMaxCredentialCount():
 		if err := p.makeRoomForCredential(credential.CreateTime); err != nil {
 			return err
 		}
@@ -73,8 +85,8 @@ func (p *planner) makeRoomForCredential(now int64) error {
 	validCount := p.countCredentials(func(credential *meridianv1.Credential) bool {
 		return !p.IsRefused(credential) && !hasExpired(credential, now)
 	})
-	if validCount >= maxCredentialCount {
-		return fmt.Errorf("the cluster has %d credentials that are neither revoked nor expired, which is the limit", validCount)
+	if validCount >= p.getMaxCredentialCount() {
+		return fmt.Errorf("the cluster has %d credentials that are neither revoked nor expired, which is the limit at cluster version %d", validCount, p.Active())
 	}
 	for _, record := range p.Credentials {
 		if hasExpired(record.Credential, now) {

@@ -19,6 +19,15 @@ func (s State) GetReplicaCount() int {
 // hasPlacementFields reports whether every node measures its load, and keeps the sites, the policy and the descriptions of changes.
 func (s State) hasPlacementFields() bool { return s.Active() >= clusterversion.Version5 }
 
+// CheckPolicyVersion returns an error if requested sets a field that needs a later cluster version. It accepts an unchanged one,
+// which a leader of an earlier release may have stored without knowing it.
+func (s State) CheckPolicyVersion(requested *meridianv1.PlacementPolicy) error {
+	if delay := requested.GetMergeDelayMs(); delay != 0 && delay != s.Policy.GetMergeDelayMs() && !s.supportsMerges() {
+		return fmt.Errorf("the cluster is at version %d, and merge_delay_ms needs version %d: finish the upgrade with `meridian finalize-upgrade`", s.Active(), clusterversion.Version6)
+	}
+	return nil
+}
+
 // setPolicy replaces the policy with requested, which has the version that its caller changed.
 func (p *planner) setPolicy(requested *meridianv1.PlacementPolicy) error {
 	if !p.hasPlacementFields() {
@@ -32,8 +41,8 @@ func (p *planner) setPolicy(requested *meridianv1.PlacementPolicy) error {
 	if requested.GetVersion() != present.Version {
 		return fmt.Errorf("the policy has version %d, but the request changes version %d: read it again", present.Version, requested.GetVersion())
 	}
-	if next.MergeDelayMs != 0 && !p.supportsMerges() {
-		return fmt.Errorf("the cluster is at version %d, and merge_delay_ms needs version %d: finish the upgrade with `meridian finalize-upgrade`", p.Active(), clusterversion.Version6)
+	if err := p.CheckPolicyVersion(next); err != nil {
+		return err
 	}
 	if count := cmp.Or(next.ReplicaCount, p.Settings.ReplicaCount); int(count) != p.GetReplicaCount() {
 		if err := p.checkReplicaCount(count); err != nil {

@@ -71,3 +71,28 @@ func TestJoinNeedsBinaryThatSupportsClusterVersion(t *testing.T) {
 	p.RequiredVersion = nextVersion
 	requireErrorText(t, p.VerifyBinary(DescribeBinary("")), "but the cluster requires version")
 }
+
+func TestCredentialLimitOfVersion6AppliesOnlyAfterTheSwitch(t *testing.T) {
+	const version5Limit = 20_000
+	p := newTestPlanner(t, 3, 3, 1, 3)
+	for id := range uint64(version5Limit) {
+		p.putCredential(&meridianv1.Credential{Id: 1 + id})
+	}
+	for _, version := range []clusterversion.Version{clusterversion.Version5, clusterversion.Version6} {
+		p.ActiveVersion = uint32(version)
+		if err := p.storeCredential(&meridianv1.Credential{Id: version5Limit + 1}); (err == nil) != (version == clusterversion.Version6) {
+			t.Errorf("at version %d, one more credential has error %v", version, err)
+		}
+	}
+}
+
+func TestMergeDelayThatAnEarlierLeaderStoredBlocksNoOtherChange(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 1, 3)
+	p.ActiveVersion, p.Policy = uint32(clusterversion.Version5), &meridianv1.PlacementPolicy{MergeDelayMs: 1000}
+	if p.setPolicy(&meridianv1.PlacementPolicy{MergeDelayMs: 2000}) == nil {
+		t.Error("merge_delay_ms has changed at version 5")
+	}
+	if err := p.setPolicy(&meridianv1.PlacementPolicy{MergeDelayMs: 1000, Paused: true}); err != nil || !p.Policy.Paused {
+		t.Errorf("the pause gives policy %v and error %v", p.Policy, err)
+	}
+}

@@ -13,6 +13,13 @@ func (s *adminService) SetPlacementPolicy(ctx context.Context, request *meridian
 	if request.Policy == nil {
 		return nil, status.Error(codes.InvalidArgument, "policy is unset, expected a changed copy of ClusterStatus.policy")
 	}
+	// A leader of an earlier release would store a field that it does not know.
+	if err := s.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.agent.State().CheckPolicyVersion(request.Policy); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
 	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_SetPolicy{SetPolicy: request.Policy}})
 	return &meridianv1.SetPlacementPolicyResponse{}, err
 }
