@@ -51,6 +51,9 @@ func (s *System) AdvanceWallTime(step time.Duration) { s.wallOffset.Add(int64(st
 // MonotonicTime implements Runtime.
 func (s *System) MonotonicTime() time.Duration { return monotonic.GetTime() - s.startTime }
 
+// GetSuspendedTime returns a lower bound of the time that MonotonicTime has missed because the machine was suspended.
+func (s *System) GetSuspendedTime() time.Duration { return monotonic.GetSuspendedTime() }
+
 // Random implements Runtime.
 func (s *System) Random() uint64 { return rand.Uint64() }
 

@@ -44,6 +44,8 @@ const (
 	serverTimeout = 5 * pollInterval / 2
 	// randomPollThreshold is the number of consecutive polls without a server after which a random node is polled too.
 	randomPollThreshold = 4
+	// maxUnheardPollCount bounds the polls of pollUnheardNodes in a tick. The other running nodes poll the servers themselves.
+	maxUnheardPollCount = 8
 	// distantPast is a monotonic time before every timeout, with which arithmetic does not overflow.
 	distantPast = time.Duration(math.MinInt64 / 4)
 )
@@ -80,12 +82,14 @@ type Clock struct {
 	queue       platform.Queue
 	incarnation uint64
 	// bounds is the result of estimate.getBounds, or nil until IsKnown.
-	bounds atomic.Pointer[interval]
+	bounds   atomic.Pointer[interval]
+	suspends suspendDetector
 
 	mutex      sync.Mutex
 	membership Membership
 	peers      map[platform.NodeID]*peer
 	estimate   estimate
+	startTime  time.Duration
 	// medianTime is when this node last confirmed the time with its own samples.
 	medianTime time.Duration
 	// unboundedTime is the last tick at which the estimate had no lower bound, and minorityTime the last at which the
@@ -123,6 +127,7 @@ func New(options Options) *Clock {
 		peers: map[platform.NodeID]*peer{}, estimate: newEstimate(unbounded.low), medianTime: distantPast,
 		unboundedTime: options.Runtime.MonotonicTime(), minorityTime: options.Runtime.MonotonicTime(),
 	}
+	c.suspends.reporter, _ = options.Runtime.(suspendReporter)
 	options.Network.Handle(platform.ServiceClock, c.receiveFrame)
 	return c
 }
@@ -135,7 +140,10 @@ func (c *Clock) SetMembership(membership Membership) {
 }
 
 // Start begins to poll.
-func (c *Clock) Start() { c.queue.Post(c.runTick) }
+func (c *Clock) Start() {
+	c.startTime = c.MonotonicTime()
+	c.queue.Post(c.runTick)
+}
 
 // Close ends the polls.
 func (c *Clock) Close() { c.queue.Close() }
@@ -146,11 +154,16 @@ func (c *Clock) IsKnown() bool { return c.bounds.Load() != nil }
 // GetTimeBounds returns the interval that contains the cluster's time, in Unix nanoseconds. The bounds are equal
 // while the time is exact, and are 0 and math.MaxInt64 until IsKnown. They may step in either direction.
 func (c *Clock) GetTimeBounds() (earliestTime, latestTime int64) {
-	bounds := c.bounds.Load()
+	monotonicTime := c.MonotonicTime()
+	if c.hasSystemClockMoved(monotonicTime) {
+		c.mutex.Lock()
+		c.applySuspend(c.MonotonicTime())
+		c.mutex.Unlock()
+	}
+	bounds, now := c.bounds.Load(), int64(monotonicTime)
 	if bounds == nil {
 		return 0, math.MaxInt64
 	}
-	now := int64(c.MonotonicTime())
 	return max(1, bounds.low+now), max(1, min(bounds.high, math.MaxInt64-now)+now)
 }
 
@@ -193,8 +206,9 @@ func (c *Clock) runTick() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.MonotonicTime()
+	c.applySuspend(now)
 	maps.DeleteFunc(c.peers, func(_ platform.NodeID, p *peer) bool { return now-p.receiveTime > SampleLifetime })
-	if c.estimate.addOwnMedian(c.computeMedian(now), c.measureSystemOrigin().low, now) {
+	if bounds := c.computeMedian(now); !c.pollUnheardNodes(bounds, now) && c.estimate.addOwnMedian(bounds, c.measureSystemOrigin().low, now) {
 		c.medianTime = now
 	}
 	if c.estimate.slewOrigin(now); c.options.AcceptsSteps && c.estimate.getPendingStep(now) != 0 {
@@ -241,6 +255,22 @@ func (c *Clock) computeMedian(now time.Duration) interval {
 		return reduced
 	}
 	return bounds
+}
+
+// pollUnheardNodes reports whether a starting node must wait before it takes medianBounds as exact. A node that it has not heard from
+// may still be running, with the time from before a step of the clocks.
+func (c *Clock) pollUnheardNodes(medianBounds interval, now time.Duration) (mustWait bool) {
+	if c.estimate.hasOrigin || !medianBounds.isNarrow() || now-c.startTime >= StartDelay {
+		return false
+	}
+	pollCount := 0
+	for _, node := range c.membership.Nodes {
+		if node != c.options.NodeID && !c.peers[node].hasSample(now) && pollCount < maxUnheardPollCount {
+			c.sendMessage(node, false)
+			pollCount++
+		}
+	}
+	return pollCount > 0
 }
 
 // pollServers polls the servers up to the first that works, so all nodes return to an earlier one when it recovers.

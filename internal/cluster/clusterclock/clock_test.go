@@ -15,12 +15,13 @@ const year = 365 * 24 * time.Hour
 // testCluster is a simulated cluster whose first three nodes are the servers. Nodes are given by index.
 type testCluster struct {
 	*environment.Environment
-	t            *testing.T
-	nodes        []*environment.Node
-	clocks       []*Clock
-	membership   Membership
-	frameCount   int
-	acceptsSteps bool
+	t               *testing.T
+	nodes           []*environment.Node
+	clocks          []*Clock
+	membership      Membership
+	frameCount      int
+	acceptsSteps    bool
+	reportsSuspends bool
 }
 
 type countingNetwork struct {
@@ -58,8 +59,12 @@ func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
 func (c *testCluster) startNode(index int) (suspendedTime *time.Duration) {
 	c.stopNode(index)
 	process, suspendedTime := c.nodes[index].Start(), new(time.Duration)
+	var runtime platform.Runtime = suspendedRuntime{process, suspendedTime}
+	if c.reportsSuspends {
+		runtime = reportingRuntime{suspendedRuntime{process, suspendedTime}}
+	}
 	c.clocks[index] = New(Options{
-		NodeID: c.nodes[index].ID(), Runtime: suspendedRuntime{process, suspendedTime},
+		NodeID: c.nodes[index].ID(), Runtime: runtime,
 		Network: countingNetwork{process, &c.frameCount}, Logger: slog.New(slog.DiscardHandler), AcceptsSteps: c.acceptsSteps,
 	})
 	c.clocks[index].SetMembership(c.membership)

@@ -18,7 +18,7 @@ func (m median) isPrecise(now time.Duration) bool { return m.bounds.isNarrow() &
 //
 //	state      bounds                          ends with
 //	no origin  the median                      a narrow median, or the origin of a peer
-//	exact      origin                          a median that is over maxUncertainty from origin, or a suspend
+//	exact      origin                          a median that is over maxUncertainty from origin, a suspend, or addUnsupportedOrigin
 //	disputed   from origin to the median       a narrow median near origin, a later confirmation of a peer, or acceptStep
 //
 // A dispute is not resolved in favor of either side, because clocks that step away from the true time look the same
@@ -79,6 +79,22 @@ func (e *estimate) startDispute(now time.Duration) {
 	if !e.isDisputed {
 		e.isDisputed, e.disputeTime = true, now
 	}
+}
+
+// addUnsupportedOrigin takes the origin of a peer that contradicts origin. One of the two monotonic clocks has jumped or stood still.
+// If it is the peer's, its confirmations may rest on samples from before that, which count for SampleLifetime. So only a later
+// one ends the dispute, and an origin that was confirmed recently is not disputed at all.
+func (e *estimate) addUnsupportedOrigin(bounds interval, confirmTime, now time.Duration) {
+	if now-e.confirmTime > serverTimeout && now-confirmTime <= serverTimeout {
+		e.median = median{bounds, confirmTime}
+		e.startDispute(now + SampleLifetime)
+	}
+}
+
+// addMissedTime follows a suspend of the known length missedTime.
+func (e *estimate) addMissedTime(missedTime time.Duration) {
+	e.origin, e.confirmTime = e.origin+int64(missedTime), distantPast
+	e.median, e.peerOrigin = median{e.median.bounds.shift(missedTime), distantPast}, e.peerOrigin.shift(missedTime)
 }
 
 // addOwnMedian is addMedian for bounds that this node has just computed. It reports whether they confirm origin.

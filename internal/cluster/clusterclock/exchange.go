@@ -59,7 +59,7 @@ func (c *Clock) sendMessage(destination platform.NodeID, isReply bool) {
 	c.options.Network.Send(destination, platform.ServiceClock, frame)
 }
 
-// hasMissedTime reports whether received proves that this node's monotonic clock has fallen behind that of source.
+// hasMissedTime reports whether received proves that this node's monotonic clock has fallen behind that of source. Either may be wrong.
 func (c *Clock) hasMissedTime(source platform.NodeID, received *message, now time.Duration) bool {
 	if received.EchoIncarnation == c.incarnation && received.EchoTime > now+maxMonotonicLag {
 		return true
@@ -67,6 +67,27 @@ func (c *Clock) hasMissedTime(source platform.NodeID, received *message, now tim
 	// After SampleLifetime without a frame from this node, source sends no echo.
 	p := c.peers[source]
 	return p != nil && p.incarnation == received.Incarnation && int64(received.MonotonicTime-now-maxMonotonicLag) > p.monotonicOffset.high
+}
+
+// discardMeasurements follows hasMissedTime, after which all that was measured against the monotonic clock may be too low. The origin
+// is discarded only if the system clock shows the suspend too, since the sender's monotonic clock may have jumped instead.
+func (c *Clock) discardMeasurements(received *message, now time.Duration) {
+	e, systemOrigin := &c.estimate, c.measureSystemOrigin()
+	clear(c.peers)
+	c.medianTime = distantPast
+	isSenderAhead := received.ClusterTime-int64(now) > systemOrigin.high+int64(maxUncertainty)
+	if !e.hasOrigin || e.getDistance(systemOrigin) > maxMonotonicLag && !isSenderAhead {
+		*e = newEstimate(e.getBounds().low)
+	} else {
+		e.confirmTime, e.median.time = distantPast, distantPast
+	}
+}
+
+// isUnsupported reports whether the sender has an exact time that neither this node's exact time nor its system clock is near.
+func (c *Clock) isUnsupported(received *message, now time.Duration) bool {
+	e, bounds, systemOrigin := &c.estimate, received.boundOrigin(received.ClusterTime, now), c.measureSystemOrigin().low
+	return received.ClusterTime != 0 && !received.IsDisputed && e.hasOrigin && !e.isDisputed &&
+		e.getDistance(bounds).Abs() > maxUncertainty && time.Duration(bounds.clamp(systemOrigin)-systemOrigin).Abs() > maxUncertainty
 }
 
 func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
@@ -77,11 +98,10 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.MonotonicTime()
+	c.applySuspend(now)
 	hasMissedTime := c.hasMissedTime(source, &received, now)
 	if hasMissedTime {
-		// All that was measured against the monotonic clock is now too low.
-		clear(c.peers)
-		c.estimate, c.medianTime = newEstimate(c.estimate.getBounds().low), distantPast
+		c.discardMeasurements(&received, now)
 	}
 	p := c.peers[source]
 	isFirstFrame := p == nil
@@ -95,8 +115,12 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 		c.recordSample(p, &received, now)
 		// A server that returns from a suspend learns of it only from the polls of the nodes that it knew before.
 		isTrustedReply := received.IsReply && (!isFirstFrame || !c.estimate.hasOrigin)
-		c.applyPeerTime(p, &received, isTrustedReply, now)
-		c.applyPeerMedian(&received, isTrustedReply, now)
+		if c.isUnsupported(&received, now) {
+			c.estimate.addUnsupportedOrigin(received.boundOrigin(received.ClusterTime, now), received.getConfirmTime(), now)
+		} else {
+			c.applyPeerTime(p, &received, isTrustedReply, now)
+			c.applyPeerMedian(&received, isTrustedReply, now)
+		}
 	}
 	c.publishBounds(now)
 	// After a suspend, the reply to this poll gives the time.
@@ -109,6 +133,9 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 func (m *message) boundOrigin(reading int64, now time.Duration) interval {
 	return interval{reading - int64(now), reading - int64(min(now, m.EchoTime))}
 }
+
+// getConfirmTime returns a lower bound of the receiver's monotonic time at which ClusterTime was confirmed.
+func (m *message) getConfirmTime() time.Duration { return max(distantPast, m.EchoTime-m.ConfirmAge) }
 
 func (c *Clock) recordSample(p *peer, received *message, now time.Duration) {
 	p.monotonicOffset = received.boundOrigin(int64(received.MonotonicTime), now)
@@ -130,7 +157,7 @@ func (c *Clock) applyPeerTime(p *peer, received *message, isTrustedReply bool, n
 		e.peerOrigin = bounds
 		return
 	}
-	confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
+	confirmTime := received.getConfirmTime()
 	isServed := isTrustedReply && !received.IsDisputed && now-confirmTime <= serverTimeout
 	if isServed {
 		p.serveTime = now

@@ -3,6 +3,7 @@ package clusterclock
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // interval bounds a time in nanoseconds, inclusively.
@@ -17,6 +18,17 @@ func (i interval) hasLowerBound() bool { return i.low != unbounded.low }
 // extend returns the smallest interval that contains i and other.
 func (i interval) extend(other interval) interval {
 	return interval{min(i.low, other.low), max(i.high, other.high)}
+}
+
+// shift moves the ends of the interval that are bounded.
+func (i interval) shift(distance time.Duration) interval {
+	if i.hasLowerBound() {
+		i.low += int64(distance)
+	}
+	if i.high != unbounded.high {
+		i.high += int64(distance)
+	}
+	return i
 }
 
 // isNarrow reports whether the interval is at most maxUncertainty wide. The unsigned difference cannot overflow.

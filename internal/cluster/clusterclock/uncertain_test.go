@@ -193,3 +193,18 @@ func TestAcceptsStepsFollowsEveryStep(t *testing.T) {
 		c.checkBounds(year, year)
 	}
 }
+
+func TestRestartOfAllServersAcceptsNoStepWhileAnotherNodeRuns(t *testing.T) {
+	for _, nodeCount := range []int{4, 5} {
+		for seed := range uint64(20) {
+			c := newTestCluster(t, seed, nodeCount)
+			c.startNodes(0, nodeCount)
+			c.RunFor(3 * time.Second)
+			c.jumpClocks(nodeCount, time.Hour)
+			c.RunFor(c.DrawDuration(SampleLifetime, 2*SampleLifetime))
+			c.startNodes(0, 3)
+			c.runBounded(2*SampleLifetime, testError)
+			c.checkBounds(0, time.Hour)
+		}
+	}
+}
