@@ -35,8 +35,18 @@ func (s *Service) ScanState(ctx context.Context, send func(*meridianv1.StateBatc
 	e := &stateExport{service: s, scanID: s.runtime.Random(), send: send}
 	defer e.closeScans(ctx)
 	var opened []*shardReply
-	err := repeatAfterMerges(func() (err error) {
-		opened, err = s.queryEachShardOnce(ctx, s.concurrency, e.openScan, func(*shardReply) error { return nil })
+	err := repeatAfterMerges(func() error {
+		// The first shard admits the exports. Those that wait for it hold no other shard's scan, and so block none that runs.
+		first, err := e.openScan(ctx, 0)
+		if err != nil {
+			return err
+		}
+		opened, err = s.queryEachShardOnce(ctx, s.concurrency, func(ctx context.Context, slot command.Slot) (*shardReply, error) {
+			if slot == 0 {
+				return first, nil
+			}
+			return e.openScan(ctx, slot)
+		}, func(*shardReply) error { return nil })
 		return err
 	})
 	if err != nil {

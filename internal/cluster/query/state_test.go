@@ -1,14 +1,18 @@
 package query_test
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/cluster/query/statescan"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
@@ -73,5 +77,32 @@ func TestExportReleasesTheScansOfShardsThatItsNodeDoesNotKnow(t *testing.T) {
 		if _, err := readState(t.Context(), cluster.Queries); err != nil {
 			t.Fatalf("export %d: %v", exportCount, err)
 		}
+	}
+}
+
+// stalledCluster answers no call that opens a scan. It calls cancel for that of the first slot, and counts the others.
+type stalledCluster struct {
+	*querytest.Cluster
+	cancel         context.CancelFunc
+	otherOpenCount atomic.Int32
+}
+
+func (c *stalledCluster) Submit(calls []routing.Call) {
+	var decoded command.Command
+	switch _ = decoded.Decode(calls[0].Payload); {
+	case decoded.Barrier != command.BarrierCheckpoint:
+		c.Cluster.Submit(calls)
+	case decoded.Slot == 0:
+		c.cancel()
+	default:
+		c.otherOpenCount.Add(1)
+	}
+}
+
+func TestExportThatWaitsForTheFirstShardHoldsNoOtherScan(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cluster := &stalledCluster{Cluster: querytest.Start(t, 3), cancel: cancel}
+	if _, err := readState(ctx, query.NewService(cluster, cluster.GetRuntime())); err == nil || cluster.otherOpenCount.Load() != 0 {
+		t.Errorf("the export returned %v after opening %d other scans, expected an error and none", err, cluster.otherOpenCount.Load())
 	}
 }
