@@ -102,16 +102,29 @@ func (c *planChecker) checkRecord(record *meridianv1.TransactionRecord) error {
 		return fmt.Errorf("transaction %d is reversed as a craft, but has kind %s", record.TransactionId, record.Kind)
 	}
 	if !isCraft && record.Timestamp < selection.getEndTimestamp() && selection.matchesTransaction(record) {
-		for _, effect := range record.Effects {
-			if selection.hasMint(effect) {
-				c.selected.addInt64(getAsset(effect), effect.Quantity+effect.Amount)
-			}
-		}
+		c.addSelectedMints(record)
 	}
 	if len(reversals) == 0 {
 		return nil
 	}
 	return checkReversals(record, reversals)
+}
+
+// addSelectedMints adds the mints of record to selected, for their accounts and for all. Money may also be taken where record has paid it.
+func (c *planChecker) addSelectedMints(record *meridianv1.TransactionRecord) {
+	isMinted := map[uint32]bool{}
+	for _, effect := range record.Effects {
+		if c.plan.Selection.hasMint(effect) {
+			isMinted[effect.Currency] = true
+			c.selected.addInt64(getAsset(effect), effect.Quantity+effect.Amount)
+			c.selected.addInt64(asset{itemType: effect.ItemType, currency: effect.Currency}, effect.Quantity+effect.Amount)
+		}
+	}
+	for _, effect := range record.Effects {
+		if effect.Type == moneySent && isMinted[effect.Currency] {
+			c.selected.addInt64(asset{account: ID(effect.Counterparty), currency: effect.Currency}, effect.Amount)
+		}
+	}
 }
 
 func (c *planChecker) addCorrection(record *meridianv1.TransactionRecord) {
@@ -141,8 +154,10 @@ func (c *planChecker) checkTotals() error {
 			if unexplained.addAmount(key, adjustment.Change); reversed.Rule != ruleMint {
 				continue
 			}
-			if c.selected.addAmount(key, adjustment.Change); adjustment.Change.Sign() > 0 || c.selected[key].Sign() < 0 {
-				return fmt.Errorf("the reversal of the mints of %v exceeds the selected mints", key)
+			for _, limited := range []asset{key, {itemType: key.itemType, currency: key.currency}} {
+				if c.selected.addAmount(limited, adjustment.Change); adjustment.Change.Sign() > 0 || c.selected[limited].Sign() < 0 {
+					return fmt.Errorf("the reversal of the mints of %v exceeds the selected mints", key)
+				}
 			}
 		}
 	}

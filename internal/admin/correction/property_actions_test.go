@@ -19,8 +19,13 @@ func (h *randomHistory) mintFaultyStack() {
 
 func (h *randomHistory) mintFaultyMoney() {
 	player, amount := h.players[h.random.IntN(2)], 1+h.random.Int64N(500)
-	h.call(newTransaction(player, "bounty").SetReason(h.drawFaultyReason()).MintMoney(player, 1, amount).Request())
-	h.accounts[player].faultyGain += amount
+	bounty, tax := newTransaction(player, "bounty").SetReason(h.drawFaultyReason()).MintMoney(player, 1, amount), h.random.Int64N(2)*(amount/10)
+	if tax > 0 {
+		bounty.Pay(player, h.feeRecipient, 1, tax)
+	}
+	h.call(bounty.Request())
+	h.accounts[player].faultyGain += amount - tax
+	h.accounts[h.feeRecipient].faultyGain += tax
 	h.mintedMoney += amount
 }
 

@@ -88,11 +88,24 @@ func (x *transactionTerms) findCraftDeferralReason() string {
 	return fmt.Sprintf("transaction %d of kind %s is a craft that also %s", record.TransactionId, record.Kind, cause)
 }
 
-// findMintDeferralReason returns "" if account has given nothing for a faulty mint in a transaction that is no craft.
-func (x *transactionTerms) findMintDeferralReason(account uint64) string {
-	record := x.record
-	if record.Kind != kindJobDelivery && (!x.hasCost[account] || findCreatedContract(record) != 0) {
+// findMintDeferralReason returns "" if the account of mint has given nothing for it, in a transaction that is no craft.
+func (x *transactionTerms) findMintDeferralReason(mint *meridianv1.Effect) string {
+	record, hasCost := x.record, x.hasNetCost[mint.Account] || mint.Type == moneyMinted && x.hasCost[mint.Account]
+	if record.Kind != kindJobDelivery && (!hasCost || findCreatedContract(record) != 0) {
 		return ""
 	}
-	return fmt.Sprintf("account %d has given items or money for the mint of transaction %d; to return those, add %s to --craft-kind", account, record.TransactionId, record.Kind)
+	return fmt.Sprintf("account %d has given items or money for the mint of transaction %d; to return those, add %s to --craft-kind", mint.Account, record.TransactionId, record.Kind)
+}
+
+// isFreeMoney reports whether each change in currency is a share of the transaction's mints, for which its account has given nothing.
+func (x *transactionTerms) isFreeMoney(currency uint32) bool {
+	hasCost := func(change moneyChange) bool { return change.currency == currency && x.hasNetCost[change.account] }
+	// A payment is no tax if its account has got something else for it.
+	hasBought := func(payment moneyChange) bool {
+		return payment.amount.Sign() < 0 && (x.hasNetCost[payment.account] || x.hasProceeds[payment.account] || x.hasOtherChange)
+	}
+	return x.record.Kind != kindJobDelivery && x.escrow == 0 && !slices.ContainsFunc(x.moneyChanges, hasCost) && !slices.ContainsFunc(x.payments, hasBought) &&
+		!slices.ContainsFunc(x.record.Effects, func(effect *meridianv1.Effect) bool {
+			return effect.Type == moneyMinted && effect.Currency == currency && x.hasNetCost[effect.Account]
+		})
 }

@@ -134,6 +134,16 @@ func checkFaultyPaymentRestoresSoldItems(c *testCase) {
 	c.expectState("7/10000 0/10000 0/10000")
 }
 
+func checkTaxedBountyIsChargedBack(c *testCase) {
+	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0])
+	c.call(loot.MintMoney(c.first, 1, 1000).Pay(c.first, c.third, 1, 100).Request())
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+	// The seller of clean units keeps their price, also if that was minted for the purchase.
+	c.call(c.newSale(c.mintStack(c.first, c.ore, 5, 0), 300).MintMoney(c.second, 1, 300).SetReason(c.selection.Reasons[0]).Request())
+	c.expectDeferrals(1, "add trade to --craft-kind")
+}
+
 func checkPaidVendorPurchaseIsRefunded(c *testCase) {
 	purchase := newTransaction(c.first, "vendor").SetReason(c.selection.Reasons[0]).Pay(c.first, c.third, 1, 500)
 	c.call(purchase.MintItem(client.Stack{Type: c.ore, Quantity: 10}, client.Destination{Account: c.first}).Request())

@@ -2,6 +2,7 @@ package correction
 
 import (
 	"cmp"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -46,6 +47,8 @@ type transactionTerms struct {
 	payments, moneyChanges []moneyChange
 	// hasCost has the parties that lose money, burn an item or send one that the transaction has not minted. losesMoney has the first of these.
 	hasCost, losesMoney map[uint64]bool
+	// hasNetCost is hasCost without the money that the transaction's own mints cover, such as the tax on a bounty.
+	hasNetCost map[uint64]bool
 	// hasProceeds has the parties that another has sent an item or money. hasOutput has those that end with a mint.
 	hasProceeds, hasOutput map[uint64]bool
 	// hasConversion is true if it mints money, burns an item, or mints one that it does not send.
@@ -68,7 +71,13 @@ func readTerms(record *meridianv1.TransactionRecord) *transactionTerms {
 		hasCost: map[uint64]bool{}, losesMoney: map[uint64]bool{}, hasProceeds: map[uint64]bool{}, hasOutput: map[uint64]bool{},
 	}
 	terms.readItemEffects()
+	terms.hasNetCost = maps.Clone(terms.hasCost)
 	terms.readMoneyEffects()
+	for _, change := range terms.moneyChanges {
+		if change.amount.Sign() < 0 {
+			terms.hasNetCost[change.account] = true
+		}
+	}
 	return terms
 }
 

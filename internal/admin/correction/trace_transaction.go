@@ -31,10 +31,10 @@ func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
 	if err := edit.applyEffects(ctx); err != nil {
 		return err
 	}
-	if edit.craftOrigin != nil {
-		if err := edit.completeCraft(ctx); err != nil {
-			return err
-		}
+	if edit.craftOrigin == nil {
+		edit.recordFaultyMoney()
+	} else if err := edit.completeCraft(ctx); err != nil {
+		return err
 	}
 	for _, burned := range edit.inputs {
 		if quantity := burned.getFaultyQuantity(); edit.craftOrigin != nil {
@@ -86,7 +86,7 @@ func (e *stackEdit) findMintOrigin(effect *meridianv1.Effect) *origin {
 	if e.craftOrigin != nil {
 		return e.trace.addOrigin(&origin{previous: e.craftOrigin, holder: holder})
 	}
-	if reason := e.findMintDeferralReason(effect.Account); reason != "" {
+	if reason := e.findMintDeferralReason(effect); reason != "" {
 		return e.trace.addOrigin(&origin{holder: holder, permanentReason: reason, isContested: e.trace.conflicts[getConversionKey(e.record)] != ""})
 	}
 	if e.trace.mintOrigins[holder] == nil {
@@ -95,8 +95,8 @@ func (e *stackEdit) findMintOrigin(effect *meridianv1.Effect) *origin {
 	return e.trace.mintOrigins[holder]
 }
 
-func (e *stackEdit) findMintDeferralReason(account uint64) string {
-	return cmp.Or(e.trace.findConflictReason(getConversionKey(e.record)), e.terms.findMintDeferralReason(account))
+func (e *stackEdit) findMintDeferralReason(mint *meridianv1.Effect) string {
+	return cmp.Or(e.trace.findConflictReason(getConversionKey(e.record)), e.terms.findMintDeferralReason(mint))
 }
 
 // completeCraft records the inputs and the outputs of the craft, and defers it unless they determine a share to reverse.
@@ -184,15 +184,35 @@ func (e *stackEdit) countMint(effect *meridianv1.Effect) {
 	}
 	if t.mintCount++; effect.Type == itemMinted {
 		addInt64(&getOrCreate(t.flows, effect.ItemType).minted, effect.Quantity)
-		return
-	}
-	if addInt64(getOrCreate(t.mintedMoney, effect.Currency), effect.Amount); e.craftOrigin != nil {
-		return
-	}
-	if reason := e.findMintDeferralReason(effect.Account); reason != "" {
-		t.deferredMoney = append(t.deferredMoney, Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason})
 	} else {
-		addInt64(getOrCreate(t.chargeableMoney, walletKey{effect.Account, effect.Currency}), effect.Amount)
+		addInt64(getOrCreate(t.mintedMoney, effect.Currency), effect.Amount)
+	}
+}
+
+// recordFaultyMoney makes the selected mints of money due, or defers them, in a transaction that is no craft.
+func (e *stackEdit) recordFaultyMoney() {
+	t, isFree := e.trace, map[uint32]bool{}
+	for _, effect := range e.record.Effects {
+		if effect.Type != moneyMinted || !e.isSelectedMint(effect) {
+			continue
+		}
+		if _, isKnown := isFree[effect.Currency]; !isKnown {
+			isFree[effect.Currency] = t.conflicts[getConversionKey(e.record)] == "" && e.terms.isFreeMoney(effect.Currency)
+		}
+		if isFree[effect.Currency] {
+			continue
+		}
+		if reason := e.findMintDeferralReason(effect); reason != "" {
+			t.deferredMoney = append(t.deferredMoney, Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason})
+		} else {
+			addInt64(getOrCreate(t.chargeableMoney, walletKey{effect.Account, effect.Currency}), effect.Amount)
+		}
+	}
+	for _, change := range e.terms.moneyChanges {
+		if isFree[change.currency] {
+			total := getOrCreate(t.chargeableMoney, change.walletKey)
+			total.Add(total, change.amount)
+		}
 	}
 }
 
