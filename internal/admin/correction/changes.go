@@ -93,6 +93,14 @@ type plannedStack struct {
 	itemID        uint64
 }
 
+// correctedLot is faulty units that the correction at position has burned from the stack itemID.
+type correctedLot struct {
+	lot
+	holderKey
+	itemID   uint64
+	position position
+}
+
 // applyCorrection applies a correction of any ticket.
 func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
 	edit.isOwnCorrection = stored.Ticket == t.ticket
@@ -106,7 +114,7 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 		for _, corrected := range burned.lots {
 			if counts := getOrCreate(t.flows, burned.itemType); edit.isOwnCorrection {
 				addInt64(&counts.corrected, corrected.quantity)
-				addInt64(&corrected.origin.correctedQuantity, corrected.quantity)
+				t.correctedLots = append(t.correctedLots, correctedLot{corrected, holderKey{burned.account, burned.itemType}, burned.itemID, getPosition(edit.record)})
 			} else {
 				addInt64(&counts.correctedElsewhere, corrected.quantity)
 			}

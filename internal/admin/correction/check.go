@@ -146,9 +146,6 @@ func (c *planChecker) checkTotals() error {
 	// unexplained becomes the reversals minus the earlier corrections and the steps.
 	unexplained := assetTotals{}
 	for _, reversed := range c.plan.Reversals {
-		if reversed.WasBurned && len(c.applied) == 0 {
-			return fmt.Errorf("deferred units of transaction %d are reversed", reversed.TransactionID)
-		}
 		for _, adjustment := range reversed.Adjustments {
 			key := adjustment.getAsset()
 			if unexplained.addAmount(key, adjustment.Change); reversed.Rule != ruleMint {

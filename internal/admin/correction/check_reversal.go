@@ -133,7 +133,7 @@ func (e *evidence) checkReversal(reversed *Reversal, isCraft bool) error {
 	switch {
 	case reversed.Rule == ruleGift && len(money) > 0:
 		return errors.New("it changes a wallet")
-	case reversed.WasBurned, reversed.Rule == ruleGift && isCraft:
+	case reversed.Rule == ruleGift && isCraft:
 		return nil
 	case reversed.Rule == ruleGift:
 		return e.checkNothingWasGiven(taken)

@@ -62,6 +62,7 @@ func TestCorrections(t *testing.T) {
 		"cargo that the courier has merged is deferred":        checkMergedCargoIsDeferred,
 		"a trade is reversed at its net price, with its fees":  checkNetPriceAndFeesAreReversed,
 		"a trade with any other effect is deferred":            checkOtherTradesAreDeferred,
+		"wider flags restore a burn that they find deferred":   checkBurnOfBarteredUnitsIsUndone,
 		"a bounty is charged back with its tax":                checkTaxedBountyIsChargedBack,
 		"an item upgraded with clean units is deferred":        checkUpgradedItemIsDeferred,
 		"a sale fee is charged back from its recipient":        checkSaleFeeIsChargedBack,

@@ -34,7 +34,7 @@ func (t *trace) visitCorrectableHoldings(visit func(held Holding, account uint64
 	})
 }
 
-// listDeferrals returns the deferred holdings and money, and the faulty inputs of the crafts that are shared, or deferred sales to a vendor.
+// listDeferrals returns the deferred holdings, money and earlier burns, and the faulty inputs of the crafts that are shared, or deferred sales to a vendor.
 func (t *trace) listDeferrals() []Deferral {
 	deferrals := slices.Clone(t.deferredMoney)
 	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
@@ -42,6 +42,12 @@ func (t *trace) listDeferrals() []Deferral {
 			deferrals = append(deferrals, Deferral{Account: ID(account), ItemType: itemType, Holding: held, Reason: reason})
 		}
 	})
+	for _, corrected := range t.correctedLots {
+		if reason := corrected.origin.deferralReason; reason != "" {
+			held := Holding{ItemID: ID(corrected.itemID), Quantity: corrected.quantity}
+			deferrals = append(deferrals, Deferral{Account: ID(corrected.account), ItemType: corrected.itemType, Holding: held, Reason: "burned earlier, and restored; " + reason})
+		}
+	}
 	for _, source := range t.origins {
 		if reason := cmp.Or(source.deferralReason, source.catalogReason); source.craft != nil && reason != "" {
 			deferrals = source.craft.appendDeferrals(deferrals, reason, source.undoneQuantity.Sign() != 0)

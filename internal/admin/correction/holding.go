@@ -16,8 +16,6 @@ type origin struct {
 	// holder has received the units in a mint, or in a transfer from sender.
 	holder holderKey
 	sender uint64
-	// correctedQuantity counts the units with this origin that the ticket's earlier corrections have burned.
-	correctedQuantity big.Int
 	// permanentReason, unless it is empty, says why no step may ever burn these units. isContested is true if another ticket may own them.
 	permanentReason string
 	isContested     bool

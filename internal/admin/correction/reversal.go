@@ -26,8 +26,6 @@ type Reversal struct {
 	// Share is the part of a sale or a craft that is reversed.
 	Share       *big.Rat     `json:"share,omitempty"`
 	Adjustments []Adjustment `json:"adjustments"`
-	// WasBurned is true if the units are deferred, but earlier corrections have burned some of them.
-	WasBurned bool `json:"was_burned,omitempty"`
 }
 
 // Adjustment takes units or money from an account, or with a positive Change returns them. A faulty unit returns along its whole
@@ -75,7 +73,7 @@ type reversal struct {
 	restorations []restoration
 }
 
-// restoration is restoredQuantity clean units of an input of the craft at position.
+// restoration is restoredQuantity units of what the transaction at position has burned.
 type restoration struct {
 	input
 	restoredQuantity *big.Int
@@ -149,8 +147,17 @@ func (r *reversal) reverseOrigins() {
 	r.due, r.entries, r.restorations = map[uint64]changes{}, map[reversalKey]*Reversal{}, nil
 	r.propagateDeferrals(r.craftReasons)
 	for _, source := range r.origins {
-		source.undoneQuantity.SetInt(&source.correctedQuantity)
-		source.hasCorrectedUnits = source.correctedQuantity.Sign() > 0
+		source.undoneQuantity.SetInt64(0)
+		source.hasCorrectedUnits = false
+	}
+	for _, corrected := range r.correctedLots {
+		if corrected.origin.deferralReason == "" {
+			corrected.origin.undoUnits(new(big.Rat).SetInt64(corrected.quantity), true)
+		} else {
+			// Wider flags or a later release have found a past of these units that cannot be reversed, so their holder gets them back.
+			burned := input{account: corrected.account, itemID: corrected.itemID, itemType: corrected.itemType}
+			r.restorations = append(r.restorations, restoration{burned, big.NewInt(corrected.quantity), corrected.position})
+		}
 	}
 	r.visitCorrectableHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
 		r.addChange(account, changeKey{changeType: changeBurn, asset: itemType}, big.NewInt(held.Quantity))
@@ -202,7 +209,6 @@ func (r *reversal) reverseArrival(source *origin) {
 	}
 	if entry != nil {
 		entry.addUnits(source.holder, quantity, true)
-		entry.WasBurned = entry.WasBurned || source.deferralReason != ""
 	}
 	if source.previous != nil {
 		source.previous.undoUnits(quantity, source.hasCorrectedUnits)

@@ -32,7 +32,7 @@ func (x *transactionTerms) isGift(sent shipment) bool {
 	return !x.hasCost[x.findParty(sent.recipient)] && !x.hasProceeds[sender] && hasOnlyKeys(x.losesMoney, sender, sender)
 }
 
-// findSoldQuantity returns the units of all shipments if they are alike, and one party pays another for them. Otherwise it returns 0.
+// findSoldQuantity returns the units of all shipments if they are alike and the transaction is their sale. Otherwise it returns 0.
 func (x *transactionTerms) findSoldQuantity() (quantity int64) {
 	first := x.shipments[0]
 	for _, sent := range x.shipments {
@@ -42,16 +42,15 @@ func (x *transactionTerms) findSoldQuantity() (quantity int64) {
 		}
 		quantity += sent.quantity
 	}
-	if !x.losesMoney[x.findParty(first.recipient)] || !x.hasProceeds[x.findParty(first.sender)] {
+	if !x.losesMoney[x.findParty(first.recipient)] || !x.hasOnlyPrice(x.findParty(first.sender), x.findParty(first.recipient)) {
 		return 0
 	}
 	return quantity
 }
 
-// isSale reports whether a transaction with a sold quantity has nothing but its price, in one currency, and fees of its two parties.
+// hasOnlyPrice reports whether the transaction has, beside its shipments, only a price in one currency, and fees of seller and buyer.
 // What third accounts get is a fee only if it is less than what the seller gets.
-func (x *transactionTerms) isSale() bool {
-	seller, buyer := x.findParty(x.shipments[0].sender), x.findParty(x.shipments[0].recipient)
+func (x *transactionTerms) hasOnlyPrice(seller, buyer uint64) bool {
 	proceedsBeyondFees := new(big.Int)
 	for _, payment := range x.payments {
 		switch {

@@ -197,6 +197,22 @@ func checkUpgradedItemIsDeferred(c *testCase) {
 	c.expectDeferrals(1, "on its attributes")
 }
 
+func checkBurnOfBarteredUnitsIsUndone(c *testCase) {
+	laterReason := c.selection.Reasons[0] + 1
+	bartered := c.mintStack(c.second, c.ore, 10, laterReason)
+	barter := newTransaction(c.first, "trade").MoveItem(c.second, bartered, client.Destination{Account: c.first})
+	c.call(barter.MoveItem(c.first, c.mintStack(c.first, c.ship, 1, 0), client.Destination{Account: c.second}).Request())
+	c.craftShip(bartered, c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	c.applyCompletely()
+	c.expectUnits(c.first, c.ore, 10)
+	// The ore has no price to refund, so the craft stands again.
+	c.selection.Reasons = append(c.selection.Reasons, laterReason)
+	c.applyCompletely()
+	c.expectUnits(c.first, c.ore, 0)
+	c.expectUnits(c.first, c.ship, 1)
+	c.expectDeferrals(1, "burned earlier, and restored")
+}
+
 func checkSaleFeeIsChargedBack(c *testCase) {
 	c.call(client.NewSetBookFees(c.first, &meridianv1.SetBookFees{Commodity: c.ore, Fees: &meridianv1.BookFees{SaleRatePpm: 250_000, Recipient: c.third}}))
 	c.placeOrder(c.first, meridianv1.Side_SIDE_SELL, c.mintFaultyOre(c.first, 3), 3, 7)

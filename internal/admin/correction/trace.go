@@ -115,7 +115,8 @@ type trace struct {
 	// consumingKinds has the units that each kind of transaction has consumed.
 	consumingKinds map[string]*big.Int
 	// corrections has what the ticket's corrections have done to each account.
-	corrections map[uint64]*accountCorrections
+	corrections   map[uint64]*accountCorrections
+	correctedLots []correctedLot
 	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
 	burnedQuantities map[plannedStack]int64
 

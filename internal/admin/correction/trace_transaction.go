@@ -235,10 +235,13 @@ func (e *stackEdit) recordTransfers() {
 	if len(terms.shipments) == 0 {
 		return
 	}
-	recorded, isSale := &transfer{position: getPosition(e.record)}, false
-	// A deferred transfer keeps its price too, for the units that an earlier release has burned and refunded.
-	if quantity := terms.findSoldQuantity(); quantity > 0 && e.craftOrigin == nil {
-		recorded.quantity, recorded.moneyChanges, isSale = quantity, terms.moneyChanges, terms.isSale()
+	recorded := &transfer{position: getPosition(e.record)}
+	if e.craftOrigin == nil {
+		recorded.quantity = terms.findSoldQuantity()
+	}
+	isSale := recorded.quantity > 0
+	if isSale {
+		recorded.moneyChanges = terms.moneyChanges
 	}
 	for _, sent := range terms.shipments {
 		arrived := e.trace.stacks[sent.itemID]
