@@ -219,13 +219,12 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 		"partitioned": func(_ *gatewaytest.Node, call *gatewaytest.Call, _ *atomic.Int64) { call.Fail(routing.StatusNoQuorum) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
-				t.Parallel()
+			simulateEachProtocol(t, 0, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
 				var peerSilence atomic.Int64
-				cluster := gatewaytest.NewCluster(t)
 				faulty := cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
 				healthy := cluster.StartNode(gateway.Options{})
-				ledger := cluster.Dial(client.Options{Protocol: protocol, EventLoop: loop, FailoverTimeout: 400 * time.Millisecond})
+				options.FailoverTimeout = 400 * time.Millisecond
+				ledger := cluster.Dial(options)
 				results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
 				first := faulty.ReceiveCall()
 				injectFault(faulty, first, &peerSilence)
@@ -241,13 +240,13 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 }
 
 func TestCallLeavesNodeThatIsCatchingUp(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.NewCluster(t)
-	cluster.StartNode(gateway.Options{IsCatchingUp: func() bool { return true }})
-	current := cluster.StartNode(gateway.Options{})
-	results := gatewaytest.Submit(t, cluster.Dial(client.Options{FailoverTimeout: 400 * time.Millisecond}), gatewaytest.NewMint(7, 1))
-	current.ReceiveCall().Answer(&meridianv1.Response{})
-	results.Expect(t, client.OutcomeCommitted, codeOK)
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		cluster.StartNode(gateway.Options{IsCatchingUp: func() bool { return true }})
+		current := cluster.StartNode(gateway.Options{})
+		results := gatewaytest.Submit(t, cluster.Dial(client.Options{FailoverTimeout: 400 * time.Millisecond}), gatewaytest.NewMint(7, 1))
+		current.ReceiveCall().Answer(&meridianv1.Response{})
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
 }
 
 func TestEveryCallInTheBacklogIsRetried(t *testing.T) {

@@ -28,8 +28,8 @@ type routedCluster struct {
 // slowRoundTrip makes a call overdue only after the test's timeout.
 const slowRoundTrip = time.Minute
 
-func startRoutedCluster(t *testing.T, options client.Options, roundTrip time.Duration, leaderOptions gateway.Options) *routedCluster {
-	c := &routedCluster{Cluster: gatewaytest.NewCluster(t), t: t}
+func startRoutedCluster(t *testing.T, cluster *gatewaytest.Cluster, options client.Options, roundTrip time.Duration, leaderOptions gateway.Options) *routedCluster {
+	c := &routedCluster{Cluster: cluster, t: t}
 	leaderOptions.GetRoutes = func(uint64) []byte { return codec.AppendProto(nil, &meridianv1.Response{Routes: c.routes.Load()}) }
 	c.home = c.StartNode(gateway.Options{GetRoutes: func(digest uint64) []byte {
 		c.refreshCount.Add(1)
@@ -92,9 +92,8 @@ func TestFailedDirectCallIsRepeatedOnTheHomeLink(t *testing.T) {
 		"closed connection": func(c *routedCluster, _ *gatewaytest.Call) { c.leader.Gateway.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
-				c := startRoutedCluster(t, client.Options{Protocol: protocol, EventLoop: loop}, slowRoundTrip, gateway.Options{})
+			simulateEachProtocol(t, 0, func(t *testing.T, cluster *gatewaytest.Cluster, options client.Options) {
+				c := startRoutedCluster(t, cluster, options, slowRoundTrip, gateway.Options{})
 				first, results := c.commitUntilOn(c.leader)
 				if result := commitCall(t, &first, results); result.AttemptCount != 1 {
 					t.Errorf("a direct call had %d attempts, expected 1", result.AttemptCount)
@@ -112,45 +111,48 @@ func TestFailedDirectCallIsRepeatedOnTheHomeLink(t *testing.T) {
 }
 
 func TestOverdueDirectCallIsRepeatedAndItsLateRefusalIsIgnored(t *testing.T) {
-	t.Parallel()
-	c := startRoutedCluster(t, client.Options{}, 200*time.Millisecond, gateway.Options{})
-	direct, results := c.commitUntilOn(c.leader)
-	repeated := c.home.ReceiveCall()
-	direct.Reject(meridianv1.Code_CODE_QUOTA_EXCEEDED)
-	// The leader is used again, and the response to this call follows the refusal on the same connection.
-	next, nextResults := c.commitUntilOn(c.leader)
-	commitCall(t, &next, nextResults)
-	if result := commitCall(t, repeated, results); result.AttemptCount != 2 {
-		t.Errorf("%d attempts, expected 2", result.AttemptCount)
-	}
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		c := startRoutedCluster(t, cluster, client.Options{}, 200*time.Millisecond, gateway.Options{})
+		direct, results := c.commitUntilOn(c.leader)
+		repeated := c.home.ReceiveCall()
+		direct.Reject(meridianv1.Code_CODE_QUOTA_EXCEEDED)
+		// The leader is used again, and the response to this call follows the refusal on the same connection.
+		next, nextResults := c.commitUntilOn(c.leader)
+		commitCall(t, &next, nextResults)
+		if result := commitCall(t, repeated, results); result.AttemptCount != 2 {
+			t.Errorf("%d attempts, expected 2", result.AttemptCount)
+		}
+	})
 }
 
 func TestCallsFollowAChangeOfLeader(t *testing.T) {
-	t.Parallel()
-	c := startRoutedCluster(t, client.Options{}, slowRoundTrip, gateway.Options{})
-	call, results := c.commitUntilOn(c.leader)
-	commitCall(t, &call, results)
-	// With all calls on a direct link, the refresh is all that the home link carries.
-	c.setLeader(c.home.Address, slowRoundTrip)
-	for deadline := time.Now().Add(gatewaytest.Timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		node, call, _ := c.sendAction()
-		if node == c.home {
-			return
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		c := startRoutedCluster(t, cluster, client.Options{}, slowRoundTrip, gateway.Options{})
+		call, results := c.commitUntilOn(c.leader)
+		commitCall(t, &call, results)
+		// With all calls on a direct link, the refresh is all that the home link carries.
+		c.setLeader(c.home.Address, slowRoundTrip)
+		for deadline := time.Now().Add(gatewaytest.Timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			node, call, _ := c.sendAction()
+			if node == c.home {
+				return
+			}
+			call.Answer(&meridianv1.Response{Action: &meridianv1.ActionResult{}})
 		}
-		call.Answer(&meridianv1.Response{Action: &meridianv1.ActionResult{}})
-	}
-	t.Error("every action went to the former leader")
+		t.Error("every action went to the former leader")
+	})
 }
 
 func TestBusyLeaderSendsCallsBackToTheHomeLink(t *testing.T) {
-	t.Parallel()
-	c := startRoutedCluster(t, client.Options{}, slowRoundTrip, gateway.Options{GetBatchLimit: func() float64 { return 1 }})
-	call, results := c.commitUntilOn(c.leader)
-	commitCall(t, &call, results)
-	call, results = c.commitUntilOn(c.home)
-	if result := commitCall(t, &call, results); result.AttemptCount != 1 {
-		t.Errorf("%d attempts, expected 1", result.AttemptCount)
-	}
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		c := startRoutedCluster(t, cluster, client.Options{}, slowRoundTrip, gateway.Options{GetBatchLimit: func() float64 { return 1 }})
+		call, results := c.commitUntilOn(c.leader)
+		commitCall(t, &call, results)
+		call, results = c.commitUntilOn(c.home)
+		if result := commitCall(t, &call, results); result.AttemptCount != 1 {
+			t.Errorf("%d attempts, expected 1", result.AttemptCount)
+		}
+	})
 }
 
 func TestCallsStayOnTheHomeLinkWhereRoutingCannotHelp(t *testing.T) {
@@ -160,24 +162,26 @@ func TestCallsStayOnTheHomeLinkWhereRoutingCannotHelp(t *testing.T) {
 		"unreachable leader": func(c *routedCluster) { c.leader.Gateway.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startRoutedCluster(t, client.Options{}, slowRoundTrip, gateway.Options{})
-			prepare(c)
-			c.commitUntil(func(node *gatewaytest.Node) bool {
-				if node != c.home {
-					t.Fatal("an action bypassed the home node")
-				}
-				return c.refreshCount.Load() >= 2
+			runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+				c := startRoutedCluster(t, cluster, client.Options{}, slowRoundTrip, gateway.Options{})
+				prepare(c)
+				c.commitUntil(func(node *gatewaytest.Node) bool {
+					if node != c.home {
+						t.Fatal("an action bypassed the home node")
+					}
+					return c.refreshCount.Load() >= 2
+				})
 			})
 		})
 	}
 }
 
 func TestDisabledRoutingAsksForNoRoutes(t *testing.T) {
-	t.Parallel()
-	c, actionCount := startRoutedCluster(t, client.Options{DisableRouting: true}, slowRoundTrip, gateway.Options{}), 0
-	c.commitUntil(func(*gatewaytest.Node) bool { actionCount++; return actionCount == 200 })
-	if count := c.refreshCount.Load(); count != 0 {
-		t.Errorf("%d requests for routes, expected 0", count)
-	}
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		c, actionCount := startRoutedCluster(t, cluster, client.Options{DisableRouting: true}, slowRoundTrip, gateway.Options{}), 0
+		c.commitUntil(func(*gatewaytest.Node) bool { actionCount++; return actionCount == 200 })
+		if count := c.refreshCount.Load(); count != 0 {
+			t.Errorf("%d requests for routes, expected 0", count)
+		}
+	})
 }

@@ -14,20 +14,20 @@ import (
 )
 
 func TestCallsWithShortDeadlinesLeaveASilentNode(t *testing.T) {
-	t.Parallel()
-	var peerSilence atomic.Int64
-	cluster := gatewaytest.NewCluster(t)
-	cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
-	healthy := cluster.StartNode(gateway.Options{})
-	ledger := cluster.Dial(client.Options{FailoverTimeout: 3 * time.Second})
-	peerSilence.Store(int64(time.Second))
-	for deadline := time.Now().Add(gatewaytest.Timeout); ledger.Address() != healthy.Address; {
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		_, err := ledger.Call(ctx, gatewaytest.NewMint(7, 1))
-		if cancel(); time.Now().After(deadline) {
-			t.Fatalf("the client is still connected to the silent node, and its last call returned %v", err)
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		var peerSilence atomic.Int64
+		cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
+		healthy := cluster.StartNode(gateway.Options{})
+		ledger := cluster.Dial(client.Options{FailoverTimeout: 3 * time.Second})
+		peerSilence.Store(int64(time.Second))
+		for deadline := time.Now().Add(gatewaytest.Timeout); ledger.Address() != healthy.Address; {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := ledger.Call(ctx, gatewaytest.NewMint(7, 1))
+			if cancel(); time.Now().After(deadline) {
+				t.Fatalf("the client is still connected to the silent node, and its last call returned %v", err)
+			}
 		}
-	}
+	})
 }
 
 // slowProxy passes back 16 KiB every 20 ms, and nothing on its first stalledCount connections.

@@ -4,22 +4,23 @@
 
 **Cause.** They assumed that a transfer or a handshake beats a timeout of the SDK: 1.5 s for a renewal, 3 s for a feed's first batch, 2 s for a connection from a starting .NET runtime. On a starved core the timeout came first, and the SDK rightly acted on it.
 
-**Fix.** Sixteen tests of `client` run the real gateway and client in a `testing/synctest` bubble, whose clock advances only while every goroutine waits. Their sizes, rates, timeouts and assertions are the same.
+**Fix.** In `client`, 25 tests run the real gateway and client in a `testing/synctest` bubble, whose clock advances only while every goroutine waits. Their sizes, rates, timeouts and assertions are the same.
 A goroutine that waits for a socket would stop that clock, and connections in memory cannot be given to an event loop. So `dialtest.Network` uses socket pairs that poll, and `eventloop.NewSimulated` polls too. The gateway's and the client's event loops thus stay under test.
 
 The two conformance tests now make their first open unknown with codes 200 and 104, without a timeout. `TestOpenThatTimesOutIsRepeatedUnderItsID` covers the timeout, and repeats any step that is late.
 
 | Failed runs of a test, all copies on one core of a busy machine | Before | After |
 |---|---|---|
-| 10 copies under `-race`: the tests of `client` that were replaced | 94 of 137 that ended, in 12 different tests | 0 of 150 |
+| 10 copies under `-race`: the tests of transfers, renewals and feeds | 94 of 137 that ended, in 12 different tests | 0 of 150 |
 | 4 copies of the same | 4 `TestFeedLeavesAvoidedNodeWithoutAFailure`, 1 `TestSecondLargeResponseDoesNotPreventNodeChange` | 0 |
 | 40 copies: `TestSlowShardCausesNoFailover` and `TestSuccessfulRenewalAbandonsTheDialOfAnotherNode` | 0 of 160 | 0 of 160 |
 | 2 copies: the two conformance tests | 0 of 16 | 0 of 16 |
 | 6 copies: the same | 12 of 12, by the 2 s | 10 of 12, by the suite's 30 s for any reply of a starting driver, with half as many drivers again |
 
-So the last two tests of `client` were never seen to fail, and the conformance suite still needs a driver to start within 30 s.
+So those two tests of `client` were never seen to fail, and the conformance suite still needs a driver to start within 30 s.
+Copies of the whole package on two cores then failed `TestDisabledRoutingAsksForNoRoutes` (2 of 6) and `TestCallLeavesNodeThatIsCatchingUp` (1 of 10), so the tests of routing and failover followed, after which 10 of 10 copies passed. The package's other tests keep real sockets and time.
 
-**They still fail without what they guard.** Each change below was made to the SDK alone, and failed the named tests with every protocol that they use.
+**They still fail without what they guard.** Each change below was made to the SDK alone, and failed the named tests. Those of transfers and renewals failed with every protocol.
 
 | Change | Tests that fail |
 |---|---|
@@ -36,6 +37,7 @@ So the last two tests of `client` were never seen to fail, and the conformance s
 | No upload reports | `TestSlowUpload…` |
 | A successful renewal leaves the dial running | `TestSuccessfulRenewal…` |
 | A feed ignores `should_leave`, keeps its first timeout, or prefers a learned address | One feed test each |
+| Six faults of routing, and four of failover | At least one routing or failover test each |
 
 With the old assertions alone, the fourth change passed, and the next four passed over gRPC, whose keepalive replaces a stalled connection after 15 s. Simulated time allows upper bounds on delays, so those tests now have them.
 
