@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -15,26 +14,18 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/tables"
 )
 
-const (
-	maxStateAttemptCount = 5
-	stateRetryDelay      = time.Second
-)
+const maxStateAttemptCount = 5
 
 // exportState starts again, at a new cut, when a shard has lost its checkpoint or the node has failed.
 func exportState(command *cobra.Command, flags *connectionFlags, path string, format tables.Format) error {
-	for attemptCount := 1; ; attemptCount++ {
-		isRetryable := false
-		err := flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
-			err := exportStateOnce(command, connection, path, format)
-			isRetryable = status.Code(err) == codes.Unavailable
-			return err
-		})
-		if !isRetryable || attemptCount == maxStateAttemptCount {
-			return err
+	attemptCount := 0
+	return callUntilAvailable(command, flags, "export the state, which starts again", func(connection *grpc.ClientConn) error {
+		err := exportStateOnce(command, connection, path, format)
+		if attemptCount++; err != nil && attemptCount == maxStateAttemptCount {
+			return status.Error(codes.Aborted, status.Convert(err).Message())
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "the export starts again: %v\n", err)
-		time.Sleep(stateRetryDelay)
-	}
+		return err
+	})
 }
 
 func exportStateOnce(command *cobra.Command, connection *grpc.ClientConn, path string, format tables.Format) error {
@@ -52,7 +43,8 @@ func exportStateOnce(command *cobra.Command, connection *grpc.ClientConn, path s
 		err = directory.Commit()
 	}
 	if err == nil {
-		fmt.Fprintf(command.ErrOrStderr(), "exported %d rows at timestamp %d; the history continues with --since %d\n", rowCount, timestamp, timestamp+1)
+		// The cut of a cluster that has never had a transaction is 0.
+		fmt.Fprintf(command.ErrOrStderr(), "exported %d rows at timestamp %d; the history continues with --since %d\n", rowCount, timestamp, max(timestamp+1, minTimestamp))
 	}
 	return err
 }

@@ -7,10 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"google.golang.org/grpc"
 
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/admin/tables"
@@ -196,4 +198,35 @@ func TestExportOfTablesRefusesUnusableFlagsAndLeavesNothing(t *testing.T) {
 	if content, err := os.ReadFile(filepath.Join(path, "wallets.jsonl")); string(content) != `{"account":"7","currency":1,"balance":"9007199254740993"}`+"\n" {
 		t.Errorf("wallets.jsonl has %q (error %v)", content, err)
 	}
+}
+
+func TestEmptyStateAdvisesAValidStartOfTheHistory(t *testing.T) {
+	r := startCommandRunner(t)
+	since := r.expectOutput(`the history continues with --since (\d+)`, "export --state --output "+filepath.Join(t.TempDir(), "state"))
+	r.expectOutput("transaction_id", "compensate 7 --money 1=5 --ticket a")
+	r.expectOutput("EFFECT_TYPE_MONEY_MINTED", "export --since "+since)
+}
+
+// callbackWriter passes each write to its function.
+type callbackWriter func(text string)
+
+func (w callbackWriter) Write(text []byte) (int, error) {
+	w(string(text))
+	return len(text), nil
+}
+
+// The node dies after the command has reached it, and returns only after the command has found it down.
+func TestStateExportWaitsForItsOnlyNodeToRestart(t *testing.T) {
+	r := startCommandRunner(t)
+	nodes, root := r.cluster.Nodes(), newRootCommand()
+	root.SetContext(t.Context())
+	flags := addConnectionFlags(root)
+	requireSuccess(t, root.ParseFlags([]string{"--cluster-dir", r.cluster.Directory(), "--address", nodes[0].ClientAddress}))
+	requireSuccess(t, flags.callGRPC(t.Context(), func(*grpc.ClientConn) error { return nodes[0].Kill() }))
+	restart := sync.OnceFunc(func() {
+		requireSuccess(t, nodes[0].Restart())
+		requireSuccess(t, nodes[0].WaitUntilReady(t.Context()))
+	})
+	root.SetErr(callbackWriter(func(string) { restart() }))
+	requireSuccess(t, exportState(root, flags, filepath.Join(t.TempDir(), "state"), tables.FormatParquet))
 }

@@ -18,7 +18,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval        = 100 * time.Millisecond
+	maxAttemptTimeoutMs = 60_000
+)
 
 // Read returns the catalog in the JSON file at path, validated and sorted as the ledger stores it.
 func Read(path string) (*meridianv1.Catalog, error) {
@@ -57,7 +60,7 @@ func CheckVersion(ctx context.Context, ledger *client.Client, catalog *meridianv
 }
 
 // Publish returns once every shard enforces catalog, a result of Read, or a later version. A repeat only waits for that. It
-// passes the reason for each wait of over attemptTimeout to reportWait.
+// passes the reason for each wait of over attemptTimeout, which doubles with each upload, to reportWait.
 func Publish(ctx context.Context, ledger *client.Client, catalog *meridianv1.Catalog, note string, attemptTimeout time.Duration, reportWait func(error)) error {
 	isPublished, err := CheckVersion(ctx, ledger, catalog)
 	if err != nil {
@@ -75,6 +78,8 @@ func Publish(ctx context.Context, ledger *client.Client, catalog *meridianv1.Cat
 		case !errors.Is(err, client.ErrOutcomeUnknown) || client.GetCode(err)/100 != 2 || ctx.Err() != nil:
 			return err
 		default:
+			// The upload itself may take longer than the timeout.
+			request.TimeoutMs = min(2*request.TimeoutMs, maxAttemptTimeoutMs)
 			reportWait(err)
 		}
 	}

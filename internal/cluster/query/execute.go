@@ -116,6 +116,9 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	case operationCloseScan:
 		s.Scans.CloseScan(request.key, s.Time)
 		return nil
+	case operationRenewScan:
+		_ = s.Scans.UseScan(request.key, s.Time, func(*statescan.Scan) error { return nil }) // The next page reports a lost scan.
+		return nil
 	case operationTallyRows:
 		return s.tallyRows(reply)
 	case operationTallyHistory:

@@ -52,6 +52,8 @@ const (
 	operationOpenScan
 	operationReadScan
 	operationCloseScan
+	// operationRenewScan restarts the idle timeout of the scan key.
+	operationRenewScan
 )
 
 // shardRequest is the payload of a command.TypeQuery command.

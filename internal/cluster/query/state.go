@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -17,23 +18,27 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
+// scanRenewalInterval is well below the idle timeout of a scan.
+const scanRenewalInterval = 15 * time.Second
+
 // stateExport is one call of ScanState.
 type stateExport struct {
 	service   *Service
 	scanID    uint64
 	timestamp int64
-	// turns admits the pages of the shards in turn, so that no scan is idle for long.
+	// turns admits the pages of the shards in turn.
 	turns *semaphore.Weighted
-	// mutex serializes send, and protects timestamp while the scans open.
-	mutex sync.Mutex
-	send  func(*meridianv1.StateBatch) error
+	// mutex serializes send, and protects renewalTime, and timestamp while the scans open.
+	mutex       sync.Mutex
+	renewalTime time.Duration
+	send        func(*meridianv1.StateBatch) error
 }
 
 // ScanState passes the state at one cut to send, in at least one batch. The cut includes every transaction that was acknowledged
 // before the call: it is the highest clock of the checkpoints that the shards take first.
 func (s *Service) ScanState(ctx context.Context, send func(*meridianv1.StateBatch) error) error {
-	e := &stateExport{service: s, scanID: s.runtime.Random(), send: send}
-	defer e.closeScans(ctx)
+	e := &stateExport{service: s, scanID: s.runtime.Random(), send: send, renewalTime: s.runtime.MonotonicTime()}
+	defer e.callAllScans(context.WithoutCancel(ctx), operationCloseScan)
 	var opened []*shardReply
 	err := repeatAfterMerges(func() error {
 		// The first shard admits the exports. Those that wait for it hold no other shard's scan, and so block none that runs.
@@ -106,16 +111,21 @@ func (e *stateExport) sendPage(ctx context.Context, slots command.SlotRange, cur
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	// With many shards and a slow reader, a scan waits for its turn for longer than its timeout.
+	if now := e.service.runtime.MonotonicTime(); now-e.renewalTime >= scanRenewalInterval {
+		e.renewalTime = now
+		e.callAllScans(ctx, operationRenewScan)
+	}
 	batch.Timestamp = e.timestamp
 	return next, e.send(batch)
 }
 
-// closeScans ignores failures, after which a scan ends by its timeout.
-func (e *stateExport) closeScans(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), defaultCallTimeout)
+// callAllScans ignores failures, after which a scan ends by its timeout.
+func (e *stateExport) callAllScans(ctx context.Context, scanOperation operation) {
+	ctx, cancel := context.WithTimeout(ctx, defaultCallTimeout)
 	defer cancel()
 	_, _ = queryAllSlots(ctx, e.service.listShardSlots(), e.service.concurrency, func(ctx context.Context, slots command.SlotRange) (struct{}, command.SlotRange, error) {
-		if reply, err := e.service.queryShard(ctx, makeSlotTarget(slots.First), shardRequest{operation: operationCloseScan, key: e.scanID}); err == nil {
+		if reply, err := e.service.queryShard(ctx, makeSlotTarget(slots.First), shardRequest{operation: scanOperation, key: e.scanID}); err == nil {
 			slots = reply.slots
 		}
 		return struct{}{}, slots, nil

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/cluster/query/statescan"
@@ -104,5 +106,19 @@ func TestExportThatWaitsForTheFirstShardHoldsNoOtherScan(t *testing.T) {
 	cluster := &stalledCluster{Cluster: querytest.Start(t, 3), cancel: cancel}
 	if _, err := readState(ctx, query.NewService(cluster, cluster.GetRuntime())); err == nil || cluster.otherOpenCount.Load() != 0 {
 		t.Errorf("the export returned %v after opening %d other scans, expected an error and none", err, cluster.otherOpenCount.Load())
+	}
+}
+
+func TestSlowReaderKeepsTheScansThatWaitForTheirTurn(t *testing.T) {
+	cluster, batchCount := startSettledCluster(t, 6, 10), 0
+	err := query.NewSequentialService(cluster.Cluster, cluster.GetRuntime(), monotonic.Sleep).ScanState(t.Context(), func(*meridianv1.StateBatch) error {
+		batchCount++
+		cluster.SkipTime(25 * time.Second)
+		// A tick removes the idle scans. Without one the test could only pass.
+		time.Sleep(150 * time.Millisecond)
+		return nil
+	})
+	if err != nil || batchCount < 5 {
+		t.Errorf("the export returned %v after %d batches, expected at least 5 and no error", err, batchCount)
 	}
 }

@@ -36,7 +36,7 @@ type Cluster struct {
 	FailurePeriod atomic.Int64
 
 	t          testing.TB
-	system     *platform.System
+	system     *skippingSystem
 	options    shardserver.Options
 	initialMap *command.SlotMap
 	slotMap    atomic.Pointer[command.SlotMap]
@@ -49,7 +49,7 @@ type Cluster struct {
 // Start returns a cluster of shardCount shards, which stops when the test ends.
 func Start(t testing.TB, shardCount int) *Cluster {
 	c := &Cluster{FS: vfs.NewMem(), t: t, initialMap: command.NewSlotMap(shardCount), groups: map[command.ShardID]*group{}}
-	c.system = platform.NewSystem(func(err error) { t.Error(err) })
+	c.system = &skippingSystem{System: platform.NewSystem(func(err error) { t.Error(err) })}
 	c.Queries = query.NewService(c, c.system)
 	c.slotMap.Store(c.initialMap)
 	c.options = shardserver.Options{
@@ -183,3 +183,15 @@ func (c *Cluster) NewContext() context.Context {
 
 // GetRuntime returns the runtime whose clock the deadlines of calls use.
 func (c *Cluster) GetRuntime() platform.Runtime { return c.system }
+
+// SkipTime advances the monotonic time of the shards and the queries. Calls that are in progress may time out.
+func (c *Cluster) SkipTime(duration time.Duration) { c.system.skippedTime.Add(int64(duration)) }
+
+type skippingSystem struct {
+	*platform.System
+	skippedTime atomic.Int64
+}
+
+func (s *skippingSystem) MonotonicTime() time.Duration {
+	return s.System.MonotonicTime() + time.Duration(s.skippedTime.Load())
+}
