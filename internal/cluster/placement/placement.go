@@ -49,6 +49,8 @@ type Node struct {
 	IsDead bool
 	// IsHealthy says that the node is up, and has not recently been down or slow.
 	IsHealthy bool
+	// IsSlow says that the node is slow now.
+	IsSlow bool
 	// CanTakeReplicas says that the node is up, and has space on a disk that works.
 	CanTakeReplicas   bool
 	HasUnwritableDisk bool

@@ -7,7 +7,7 @@ import (
 )
 
 // findTarget returns the best node that isEligible accepts for one more replica beside others: in the best site, and there the
-// least loaded. It returns nil if there is none, or if that node is busy with other copies.
+// least loaded that is not slow. It returns nil if there is none, or if that node is busy with other copies.
 func (p *planner) findTarget(others []replica, isEligible func(*node) bool) *node {
 	return p.findTargetBelow(others, math.Inf(1), true, isEligible)
 }
@@ -17,7 +17,7 @@ func (p *planner) findTargetBelow(others []replica, maxLoad float64, isCopied bo
 	var best *node
 	bestPenalty, minPenalty := math.MaxInt, math.MaxInt
 	for _, site := range p.sites.candidateSites {
-		minPenalty = min(minPenalty, p.sites.getPenalty(others, site))
+		minPenalty = min(minPenalty, 2*p.sites.getPenalty(others, site))
 	}
 	isBusy := func(n *node) bool { return isCopied && n.incomingCount >= MaxIncomingReplicaCount }
 	for _, n := range p.candidates {
@@ -27,8 +27,12 @@ func (p *planner) findTargetBelow(others []replica, maxLoad float64, isCopied bo
 		if sharesRack(n, others) || !isEligible(n) {
 			continue
 		}
+		// A slow node weighs less than any difference between sites.
+		penalty := 2 * p.sites.getPenalty(others, n.site)
+		if n.IsSlow {
+			penalty++
+		}
 		// Waiting for a busy node is better than choosing a more loaded one and moving the replica again.
-		penalty := p.sites.getPenalty(others, n.site)
 		if penalty < bestPenalty || penalty == bestPenalty && isBusy(best) && !isBusy(n) && n.getReplicaLoad() < best.getReplicaLoad()+shardLoad/2 {
 			best, bestPenalty = n, penalty
 		}

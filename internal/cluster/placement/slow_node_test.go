@@ -49,3 +49,19 @@ func TestNodeThatReturnsRelievesItsBusyPeerAtOnce(t *testing.T) {
 		t.Errorf("the leader counts are %v while the shards cool down, expected 3, 0 and 3 on the first nodes", counts)
 	}
 }
+
+func TestDrainGivesASlowNodeAReplicaOnlyIfNoOtherCanTakeIt(t *testing.T) {
+	for nodeCount, expectedTarget := range map[int]uint32{4: 4, 5: 5} {
+		cluster := Cluster{ReplicaCount: 3, Groups: []Group{{ID: 1, Leader: 1, IsMovable: true}}}
+		for index, rack := range listRacks(nodeCount, nodeCount) {
+			id := uint32(index + 1)
+			cluster.Nodes = append(cluster.Nodes, Node{ID: id, Rack: rack, IsActive: id != 3, IsHealthy: id != 4, IsSlow: id == 4, CanTakeReplicas: true})
+			if id <= 3 {
+				cluster.Groups[0].Replicas = append(cluster.Groups[0].Replicas, Replica{Node: id, IsCurrent: true})
+			}
+		}
+		if decisions := Plan(cluster); len(decisions) != 1 || decisions[0].Nodes[2] != expectedTarget {
+			t.Errorf("with %d nodes the decisions are %+v, expected a move to node %d", nodeCount, decisions, expectedTarget)
+		}
+	}
+}

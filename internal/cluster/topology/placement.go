@@ -105,7 +105,7 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 		cluster.Nodes[index] = placement.Node{
 			ID: node.Id, Rack: node.Location.GetRack(), Site: node.Location.GetSite(), IsActive: p.isActive(node.Id),
 			IsDead: p.observer.isDead(node.Id), IsHealthy: p.observer.isHealthy(node.Id), CanTakeReplicas: p.canTakeReplicas(node),
-			HasUnwritableDisk: isDiskUnwritable(report), CoreCount: int(report.GetUsage().GetCoreCount()),
+			IsSlow: report.GetUsage().GetSlowness() != nil, HasUnwritableDisk: isDiskUnwritable(report), CoreCount: int(report.GetUsage().GetCoreCount()),
 			BusyCores: load.busyCores, UnavailableCores: load.unavailableCores,
 		}
 	}
