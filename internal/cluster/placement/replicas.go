@@ -16,6 +16,9 @@ func (p *planner) findTarget(others []replica, isEligible func(*node) bool) *nod
 func (p *planner) findTargetBelow(others []replica, maxLoad float64, isCopied bool, isEligible func(*node) bool) *node {
 	var best *node
 	bestPenalty, minPenalty := math.MaxInt, math.MaxInt
+	if len(p.sites.candidateSites) == 0 {
+		minPenalty = 0
+	}
 	for _, site := range p.sites.candidateSites {
 		minPenalty = min(minPenalty, 2*p.sites.getPenalty(others, site))
 	}
