@@ -82,6 +82,8 @@ type feedReader struct {
 	// These count the attempts on each kind of address.
 	configuredAttemptCount, learnedAttemptCount int
 	rotation                                    dial.Rotation
+	// input counts what the feed's connections receive.
+	input inputMonitor
 	// learnedAddresses is from the latest NodeAdvice.
 	learnedAddresses atomic.Pointer[[]string]
 	// nextAddress is set if the latest attempt was ended in order to move there.
@@ -150,7 +152,8 @@ func (r *feedReader) isUsable(ctx context.Context, address string) bool {
 func (r *feedReader) dialNode(address string) (*grpc.ClientConn, error) {
 	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
 	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation, Connect: r.client.options.connect}
-	return access.DialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
+	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(r.client.tlsConfig), monitor: &r.input}
+	return access.DialGRPCWithTransport(address, transport, r.client.options.Credentials.Token, dialer)
 }
 
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
@@ -179,8 +182,9 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.book.configured), maxFeedAttemptsPerTimeout), 8))
-	watchdog, startTime := time.AfterFunc(timeout, cancel), time.Now()
-	defer watchdog.Stop()
+	watchdog, startTime := &feedWatchdog{input: &r.input, cancel: cancel}, time.Now()
+	watchdog.restartTimeout(timeout)
+	defer watchdog.stopTimeout()
 	stream, err := ledger.Feed(ctx, r.request)
 	// steadyDuration is how long the feed has advanced since a batch took more than half of minFeedTimeout.
 	var steadyDuration time.Duration
@@ -188,10 +192,10 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 	for previousBatchTime := startTime; err == nil; {
 		var batch *meridianv1.FeedBatch
 		waitStartTime := time.Now()
-		if batch, err = receiveWholeBatch(stream, func() { watchdog.Reset(timeout) }); err != nil {
+		if batch, err = receiveWholeBatch(stream, func() { watchdog.restartTimeout(timeout) }); err != nil {
 			break
 		}
-		watchdog.Stop()
+		watchdog.stopTimeout()
 		// A node also sends empty batches before a record that exceeds the timeout, and while a shard holds the feed back.
 		hasAdvanced := len(batch.Records) > 0 || batch.Position.GetTimestamp() > r.request.After.GetTimestamp()
 		if hasAdvanced || !r.request.StopAtPresent && time.Since(startTime) > timeout {
@@ -216,7 +220,7 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 			r.consumeError = r.consume(batch)
 		}
 		err = r.consumeError
-		watchdog.Reset(timeout)
+		watchdog.restartTimeout(timeout)
 	}
 	if ctx.Err() != nil {
 		// The empty batches may have been the wait for a large record, which needs a longer timeout.

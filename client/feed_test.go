@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,6 +99,59 @@ func TestFeedRetriesAConfiguredAddressBeforeALearnedOne(t *testing.T) {
 		learnedNode.Gateway.Close()
 		if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount != 1 {
 			t.Fatalf("Feed returned %v after %d retries, expected nil after 1", err, retryCount)
+		}
+	})
+}
+
+// largeRecordFeed sends one batch that needs no parts, and ends.
+type largeRecordFeed struct{ gateway.Queries }
+
+func (largeRecordFeed) Feed(_ context.Context, _ *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error {
+	record := &meridianv1.TransactionRecord{Effects: []*meridianv1.Effect{{Attributes: make([]byte, 4000<<10)}}}
+	return send(&meridianv1.FeedBatch{Records: []*meridianv1.TransactionRecord{record}, Position: &meridianv1.Position{Timestamp: 1}})
+}
+
+// errRetry is the cause of a feed's context in the tests that end at its first retry.
+var errRetry = errors.New("the feed has failed, and would try again")
+
+// readUntilRetry reads the feed of a new node through proxy, and returns errRetry at its first failure.
+func readUntilRetry(t *testing.T, cluster *gatewaytest.Cluster, proxy *slowProxy, options gateway.Options) error {
+	node := cluster.StartNode(options)
+	node.Address = proxy.start(t, cluster, node.Address)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	defer time.AfterFunc(gatewaytest.Timeout, func() { cancel(context.DeadlineExceeded) }).Stop()
+	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { cancel(errRetry) }})
+	err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil })
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func TestFeedWaitsForABatchThatArrivesSlowly(t *testing.T) {
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		// The batch takes 5 s, and the first timeout is 3 s.
+		if err := readUntilRetry(t, cluster, &slowProxy{}, gateway.Options{Queries: largeRecordFeed{}}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestFeedTimesOutWithinAStalledBatch(t *testing.T) {
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		// gRPC's keepalive would also end the connection, but later.
+		defer checkDelay(t, "the retry", time.Now(), 7*time.Second)
+		if err := readUntilRetry(t, cluster, &slowProxy{downloadLimitBytes: 1 << 20}, gateway.Options{Queries: largeRecordFeed{}}); !errors.Is(err, errRetry) {
+			t.Errorf("error %v, expected a retry", err)
+		}
+	})
+}
+
+func TestAdviceDoesNotPostponeTheFeedTimeout(t *testing.T) {
+	runSimulation(t, func(t *testing.T, cluster *gatewaytest.Cluster) {
+		adviser := &feedAdviser{onCall: func() {}}
+		adviser.address.Store(strings.Repeat("a", 2000) + ":70000") // It is as long as eight host names can be.
+		defer checkDelay(t, "the retry", time.Now(), 4*time.Second)
+		if err := readUntilRetry(t, cluster, &slowProxy{}, gateway.Options{Queries: idleFeed{}, Adviser: adviser}); !errors.Is(err, errRetry) {
+			t.Errorf("error %v, expected a retry", err)
 		}
 	})
 }
