@@ -80,7 +80,7 @@ the issuer gets the payment. A burned job contract left the owner's tools in the
 | Divide a bundle's price by its units | Not built. It would price a ship like a unit of ore. |
 | **Defer the units, and list them** | Chosen. The feed has every contract that faulty units have entered, so it needs no flag for the escrow. An exchange of one item type for money is a sale. |
 
-**Open.** Units without a unit price are settled by hand, and a stack that has some defers its other faulty units. A direct trade of several stacks for money still counts as barter.
+**Open.** Units without a unit price are settled by hand, and a stack that has some defers its other faulty units. The rules for sales, crafts and two tickets were [later replaced](correction-rules.md).
 
 ## Figures
 
