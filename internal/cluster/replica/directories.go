@@ -36,6 +36,11 @@ type replicaDirectory struct {
 	directoryID uint64
 }
 
+// GetReplicasPath returns the parent of the machines' directories, for hostDirectory as HostOptions.Directory.
+func GetReplicasPath(hostDirectory string) string {
+	return directories{vfs.Default, hostDirectory}.getReplicasPath()
+}
+
 func (d directories) getLogPath() string { return d.files.PathJoin(d.root, logDirectoryName) }
 
 func (d directories) getReplicasPath() string { return d.files.PathJoin(d.root, replicasDirectoryName) }

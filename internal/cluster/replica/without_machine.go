@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,7 +20,8 @@ import (
 // has received its log. The causes differ only in how the replica gets a machine again.
 //
 //   - The machine needs a corrupt file, or its state is damaged in memory (phaseFailed). The leader's snapshot replaces the files,
-//     and leaves the log as it is.
+//     and leaves the log as it is. After a read error the files may be intact, and even the last intact ones. The replica then keeps
+//     the entries that follow them, and opens the machine again while no leader can send a snapshot.
 //   - A machine writes when it opens, so on a disk without a free byte the open waits (phaseDeferred). The files are intact, so
 //     the replica takes no snapshot and releases no entry. It opens the machine again when that open has returned.
 //   - A restored shard's initial state is in a backup, which the operator deletes once the shard runs. If no replica can read
@@ -34,6 +36,8 @@ const (
 	blockedOpenTimeout = time.Second
 	// initialStateTimeout is how long a replica without its initial state waits for a peer or its removal, before it stops the node.
 	initialStateTimeout = 30 * time.Second
+	// reopenInterval is the least time from a read error to the next open of the machine.
+	reopenInterval = 5 * time.Second
 )
 
 var errOpenBlocked = errors.New("the machine waits for disk space to open")
@@ -105,13 +109,26 @@ func (g *group) advancePhase() {
 		if last, members, err := g.attachRecordedCheckpoint(); err == nil {
 			g.deferOpen(last, members)
 		}
-	case g.phase == phaseDeferred:
-		// The blocked open must have returned, and the log must have all that Raft has written.
+	case g.phase == phaseDeferred || g.isReopenDue():
+		// The previous machine must have closed, and the log must have all that Raft has written.
 		if g.processReady(); g.closeCallbacks == nil && g.writer.isIdle() {
 			g.transition(eventClose, nil)
 			g.open()
 		}
 	}
+}
+
+// hasFailedOnReadError reports whether the replica has lost its machine to an I/O error, which may be transient.
+func (g *group) hasFailedOnReadError() bool {
+	return g.phase == phaseFailed && errors.Is(g.damage, syscall.EIO)
+}
+
+// isReopenDue reports whether a replica should retry its own files after a read error, because no snapshot can replace them.
+func (g *group) isReopenDue() bool {
+	if !g.hasFailedOnReadError() || g.host.now-g.phaseStartTime < reopenInterval || g.incoming != nil || g.deletedDirectory == g.getDirectory() {
+		return false
+	}
+	return !g.hasLeaderWithMachine() || g.getMember(g.leader).isDamaged()
 }
 
 // isOpenBlocked reports whether the replica has waited too long for its machine to open.
@@ -162,9 +179,10 @@ func (g *group) skipEntries(entries []*raftpb.Entry) {
 }
 
 // releaseSkippedEntries lets the log be truncated as after a checkpoint, if the leader's machine has the entries.
-// Otherwise the log and the damaged files may be all that is left of them.
+// Otherwise the log and the damaged files may be all that is left of them. After a read error it releases nothing: the leader may have
+// damage that is not yet found, and the replica's files are useless without the entries.
 func (g *group) releaseSkippedEntries() {
-	if g.hasLeaderWithMachine() && g.incoming == nil {
+	if g.hasLeaderWithMachine() && g.incoming == nil && !g.hasFailedOnReadError() {
 		g.noteCheckpoint(newCheckpoint(g.dispatched, g.configuration))
 	}
 }

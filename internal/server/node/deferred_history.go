@@ -15,6 +15,7 @@ import (
 func (p *process) startDeferredFS(base vfs.FS) *deferred.FS {
 	ctx := context.Background()
 	p.files = deferred.NewFS(ctx, base, func(location string) (deferred.ObjectReader, error) { return archive.OpenStore(ctx, location) })
+	p.files.OnSyncFailure = p.fail
 	// The data of a sandbox is deleted when it stops.
 	if !p.config.isSandbox {
 		directory := filepath.Join(p.config.DataDirectory, hostDirectoryName)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -66,7 +68,10 @@ func (p *process) storeAuthority(state *meridianv1.AuthorityState) {
 	for state.Step > store.storedStep.Load() && !p.isStopping.Load() {
 		identity := p.identity.CloneVT()
 		identity.Authority, identity.Topology.Authority = state.Keys[0], state
-		if err := writeIdentity(p.config.DataDirectory, identity); err != nil {
+		if err := writeIdentity(p.config.DataDirectory, identity); errors.Is(err, topology.ErrSyncFailed) {
+			p.fail(fmt.Errorf("store the authority's keys of step %d: %w", state.Step, err))
+			return
+		} else if err != nil {
 			p.logger.Error("cannot store the authority's keys", "step", state.Step, "error", err)
 			time.Sleep(identityRetryDelay)
 		} else {

@@ -36,6 +36,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/deferred"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/diskwait"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -282,7 +283,8 @@ func (p *process) openCore() (err error) {
 	writeback := pacing.NewWritebackFS()
 	deletions := pacing.NewDeletionFS(writeback)
 	go deletions.ReleaseFiles()
-	files := p.startDeferredFS(deletions)
+	replicasDirectory := replica.GetReplicasPath(filepath.Join(p.config.DataDirectory, hostDirectoryName))
+	files := p.startDeferredFS(&diskio.CheckedFS{FS: deletions, ReplicasDirectory: replicasDirectory, OnFailure: p.fail})
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,

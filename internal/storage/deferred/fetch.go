@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 )
 
@@ -186,7 +187,7 @@ func (f *FS) fetchFile(path string) error {
 		}
 		hash.Write(content)
 		_, err := file.WriteAt(content[:holeBytes], offset)
-		if err = errors.Join(err, file.Sync()); err != nil {
+		if err = errors.Join(err, f.syncFile(file)); err != nil {
 			return err
 		}
 		_ = monotonic.Sleep(f.ctx, time.Duration(len(content))*time.Second/fetchBytesPerSecond-time.Since(startTime))
@@ -197,5 +198,13 @@ func (f *FS) fetchFile(path string) error {
 	if err := file.Truncate(source.SizeBytes); err != nil {
 		return err
 	}
-	return file.Sync()
+	return f.syncFile(file)
+}
+
+func (f *FS) syncFile(file *os.File) error {
+	err := file.Sync()
+	if diskio.IsSyncFailure(err) && f.OnSyncFailure != nil {
+		f.OnSyncFailure(err)
+	}
+	return err
 }

@@ -27,6 +27,8 @@ type FS struct {
 	vfs.FS
 	// OnUnavailable, if it is set before the first read, receives the cause of each such error, which the history would otherwise repeat without end.
 	OnUnavailable func(error)
+	// OnSyncFailure, if it is set before FetchFiles, receives its errors for which diskio.IsSyncFailure holds. It must stop the node.
+	OnSyncFailure func(error)
 
 	ctx       context.Context
 	openStore func(location string) (ObjectReader, error)

@@ -1,4 +1,4 @@
-// Package diskio classifies the errors of file operations.
+// Package diskio classifies the errors of file operations, and applies the policy for them.
 package diskio
 
 import (
