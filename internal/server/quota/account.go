@@ -148,7 +148,8 @@ func (a *account) sendRequest(share quotashare.Amounts, now time.Duration) (subm
 	id := a.credential.Id
 	logged := command.Command{Type: command.TypeSetQuotaShare, Slot: command.AccountSlot(id), Actor: id, CredentialID: id, Payload: a.request.Append(nil)}
 	call := routing.Call{
-		Slot: logged.Slot, Class: routing.ClassInteractive, Caller: routing.MakeCaller(id), Deadline: now + requestTimeout, Payload: logged.Append(nil), Sink: a,
+		Slot: logged.Slot, Class: routing.ClassInteractive, Caller: routing.MakeCaller(id), Payload: logged.Append(nil), Sink: a,
+		Deadline: now - a.table.suspendedTime + requestTimeout,
 	}
 	return func() { a.table.cluster.Submit([]routing.Call{call}) }
 }

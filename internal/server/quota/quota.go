@@ -22,6 +22,21 @@ type Table struct {
 	accounts map[uint64]*account
 	// queue is created with the first account.
 	queue platform.Queue
+	// suspendedTime is the highest result of suspendReporter.
+	suspendedTime time.Duration
+}
+
+// suspendReporter is a platform.Runtime whose machine can be suspended.
+type suspendReporter interface {
+	GetSuspendedTime() time.Duration
+}
+
+// getTime returns the monotonic time plus that of all suspends, during which a lease expires on its shard. It is called with mutex held.
+func (t *Table) getTime() time.Duration {
+	if reporter, isReporter := t.runtime.(suspendReporter); isReporter {
+		t.suspendedTime = max(t.suspendedTime, reporter.GetSuspendedTime())
+	}
+	return t.runtime.MonotonicTime() + t.suspendedTime
 }
 
 // Result is that of AwaitCharge. The amounts are charged if Status is routing.StatusAnswered and Failure is nil.
@@ -92,7 +107,7 @@ func (t *Table) TryCharge(credential *meridianv1.Credential, mint Mint) (charge 
 	if a == nil {
 		return Charge{}, false
 	}
-	if charge, isCharged = a.tryCharge(mint, t.runtime.MonotonicTime()); isCharged && a.isShareLow() {
+	if charge, isCharged = a.tryCharge(mint, t.getTime()); isCharged && a.isShareLow() {
 		a.scheduleUpdate()
 	}
 	return charge, isCharged
@@ -122,14 +137,14 @@ func (t *Table) RenewCharge(credential *meridianv1.Credential, charge Charge) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if a := t.accounts[credential.Id]; a != nil {
-		a.renewCharge(charge, t.runtime.MonotonicTime())
+		a.renewCharge(charge, t.getTime())
 	}
 }
 
 // runLocked runs step under the mutex, and then the functions that it returns, which may call the Table.
 func (t *Table) runLocked(step func(now time.Duration) []func()) {
 	t.mutex.Lock()
-	effects := step(t.runtime.MonotonicTime())
+	effects := step(t.getTime())
 	t.mutex.Unlock()
 	for _, effect := range effects {
 		effect()
