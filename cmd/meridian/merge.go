@@ -56,7 +56,7 @@ func cancelMerge(command *cobra.Command, flags *connectionFlags, status *meridia
 	if index < 0 {
 		return errors.New("no merge is in progress")
 	}
-	return requestMerge(command, flags, &meridianv1.MergeShardsRequest{LowerShard: status.Shards[index].MergesWith, UpperShard: status.Shards[index].Id, Cancel: true})
+	return requestMerge(command, flags, status.TopologyVersion, &meridianv1.MergeShardsRequest{LowerShard: status.Shards[index].MergesWith, UpperShard: status.Shards[index].Id, Cancel: true})
 }
 
 func mergeWithNextShard(command *cobra.Command, flags *connectionFlags, status *meridianv1.ClusterStatus, shardID uint32) error {
@@ -69,7 +69,7 @@ func mergeWithNextShard(command *cobra.Command, flags *connectionFlags, status *
 	case index == len(status.Shards)-1:
 		return fmt.Errorf("--shard %d: it has the last slots; give its lower neighbour, %d", shardID, status.Shards[index-1].Id)
 	}
-	return requestMerge(command, flags, &meridianv1.MergeShardsRequest{LowerShard: shardID, UpperShard: status.Shards[index+1].Id})
+	return requestMerge(command, flags, status.TopologyVersion, &meridianv1.MergeShardsRequest{LowerShard: shardID, UpperShard: status.Shards[index+1].Id})
 }
 
 func mergeToCount(command *cobra.Command, flags *connectionFlags, status *meridianv1.ClusterStatus, shardCount int) (err error) {
@@ -111,13 +111,15 @@ func findNarrowestPair(shards []*meridianv1.GroupStatus) int {
 	return bestIndex
 }
 
-func requestMerge(command *cobra.Command, flags *connectionFlags, request *meridianv1.MergeShardsRequest) error {
+// requestMerge takes the topologyVersion from which request was chosen. A retry does not undo a later cancellation.
+func requestMerge(command *cobra.Command, flags *connectionFlags, topologyVersion uint64, request *meridianv1.MergeShardsRequest) error {
 	shards := fmt.Sprintf("shards %d and %d", request.LowerShard, request.UpperShard)
 	if !request.Cancel {
 		fmt.Fprintf(command.ErrOrStderr(), "Merging %s; `meridian status` shows what that waits for.\n", shards)
 	}
 	return callUntilAvailable(command, flags, "merge "+shards, func(connection *grpc.ClientConn) error {
 		response, err := meridianv1.NewAdminClient(connection).MergeShards(command.Context(), request)
+		request.SinceVersion = topologyVersion
 		if err == nil && request.Cancel {
 			fmt.Fprintf(command.OutOrStdout(), "Cancelled the merge of %s.\n", shards)
 		} else if err == nil {

@@ -487,7 +487,10 @@ type MergeShardsRequest struct {
 	LowerShard uint32 `protobuf:"varint,1,opt,name=lower_shard,json=lowerShard,proto3" json:"lower_shard,omitempty"`
 	UpperShard uint32 `protobuf:"varint,2,opt,name=upper_shard,json=upperShard,proto3" json:"upper_shard,omitempty"`
 	// Cancels their merge instead. That fails once the shards may have paused for it.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// For a retry: ClusterStatus.topology_version from before the first attempt, or 0. The retry is refused if the merge was
+	// cancelled in a later version.
+	SinceVersion  uint64 `protobuf:"varint,4,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +544,13 @@ func (x *MergeShardsRequest) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *MergeShardsRequest) GetSinceVersion() uint64 {
+	if x != nil {
+		return x.SinceVersion
+	}
+	return 0
 }
 
 type MergeShardsResponse struct {
@@ -1875,13 +1885,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"1\n" +
 	"\x12SplitShardResponse\x12\x1b\n" +
-	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"n\n" +
+	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"\x93\x01\n" +
 	"\x12MergeShardsRequest\x12\x1f\n" +
 	"\vlower_shard\x18\x01 \x01(\rR\n" +
 	"lowerShard\x12\x1f\n" +
 	"\vupper_shard\x18\x02 \x01(\rR\n" +
 	"upperShard\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"2\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12#\n" +
+	"\rsince_version\x18\x04 \x01(\x04R\fsinceVersion\"2\n" +
 	"\x13MergeShardsResponse\x12\x1b\n" +
 	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"Q\n" +
 	"\x19SetPlacementPolicyRequest\x124\n" +

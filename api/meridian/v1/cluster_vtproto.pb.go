@@ -175,6 +175,7 @@ func (m *MergeShardsRequest) CloneVT() *MergeShardsRequest {
 	r.LowerShard = m.LowerShard
 	r.UpperShard = m.UpperShard
 	r.Cancel = m.Cancel
+	r.SinceVersion = m.SinceVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -832,6 +833,9 @@ func (this *MergeShardsRequest) EqualVT(that *MergeShardsRequest) bool {
 		return false
 	}
 	if this.Cancel != that.Cancel {
+		return false
+	}
+	if this.SinceVersion != that.SinceVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1836,6 +1840,11 @@ func (m *MergeShardsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SinceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Cancel {
 		i--
@@ -3216,6 +3225,9 @@ func (m *MergeShardsRequest) SizeVT() (n int) {
 	if m.Cancel {
 		n += 2
 	}
+	if m.SinceVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4456,6 +4468,25 @@ func (m *MergeShardsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceVersion", wireType)
+			}
+			m.SinceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

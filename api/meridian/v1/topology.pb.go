@@ -1722,10 +1722,12 @@ type GroupRecord struct {
 	// The merge of this shard with its lower neighbor, until the merged shard exists. At most one shard has one.
 	Merge *ShardMerge `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	// An automatic split has made the boundary at first_slot, so an automatic merge may remove it.
-	HasAutomaticBoundary bool             `protobuf:"varint,12,opt,name=has_automatic_boundary,json=hasAutomaticBoundary,proto3" json:"has_automatic_boundary,omitempty"`
-	LastChange           *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	HasAutomaticBoundary bool `protobuf:"varint,12,opt,name=has_automatic_boundary,json=hasAutomaticBoundary,proto3" json:"has_automatic_boundary,omitempty"`
+	// The topology version in which an operator last cancelled a merge of this shard with its lower neighbor, or 0.
+	MergeCancellationVersion uint64           `protobuf:"varint,13,opt,name=merge_cancellation_version,json=mergeCancellationVersion,proto3" json:"merge_cancellation_version,omitempty"`
+	LastChange               *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -1840,6 +1842,13 @@ func (x *GroupRecord) GetHasAutomaticBoundary() bool {
 		return x.HasAutomaticBoundary
 	}
 	return false
+}
+
+func (x *GroupRecord) GetMergeCancellationVersion() uint64 {
+	if x != nil {
+		return x.MergeCancellationVersion
+	}
+	return 0
 }
 
 func (x *GroupRecord) GetLastChange() *PlacementChange {
@@ -2001,10 +2010,12 @@ func (x *RetiredShard) GetReleased() bool {
 
 // MergeRequest plans the merge of two neighboring shards, or cancels it.
 type MergeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lower         uint32                 `protobuf:"varint,1,opt,name=lower,proto3" json:"lower,omitempty"`
-	Upper         uint32                 `protobuf:"varint,2,opt,name=upper,proto3" json:"upper,omitempty"`
-	Cancel        bool                   `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Lower  uint32                 `protobuf:"varint,1,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper  uint32                 `protobuf:"varint,2,opt,name=upper,proto3" json:"upper,omitempty"`
+	Cancel bool                   `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// As in MergeShardsRequest.
+	SinceVersion  uint64 `protobuf:"varint,4,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2069,13 @@ func (x *MergeRequest) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *MergeRequest) GetSinceVersion() uint64 {
+	if x != nil {
+		return x.SinceVersion
+	}
+	return 0
 }
 
 type InitialVoter struct {
@@ -2319,7 +2337,9 @@ type ReplicaReport struct {
 	// The ShardMerge for which the replica has prepared its files, or 0.
 	PreparedMerge uint64 `protobuf:"fixed64,71,opt,name=prepared_merge,json=preparedMerge,proto3" json:"prepared_merge,omitempty"`
 	// The log entry at which a merge has frozen the replica's state, or 0.
-	FrozenIndex   uint64 `protobuf:"varint,72,opt,name=frozen_index,json=frozenIndex,proto3" json:"frozen_index,omitempty"`
+	FrozenIndex uint64 `protobuf:"varint,72,opt,name=frozen_index,json=frozenIndex,proto3" json:"frozen_index,omitempty"`
+	// The error of the replica's last attempt to prepare or combine the files of a merge, which it repeats.
+	MergeError    string `protobuf:"bytes,73,opt,name=merge_error,json=mergeError,proto3" json:"merge_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2533,13 @@ func (x *ReplicaReport) GetFrozenIndex() uint64 {
 		return x.FrozenIndex
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetMergeError() string {
+	if x != nil {
+		return x.MergeError
+	}
+	return ""
 }
 
 type MemberReport struct {
@@ -3499,7 +3526,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12\x12\n" +
-	"\x04slow\x18P \x01(\bR\x04slow\"\x8a\x04\n" +
+	"\x04slow\x18P \x01(\bR\x04slow\"\xc8\x04\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -3514,7 +3541,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06parent\x18\n" +
 	" \x01(\rR\x06parent\x12-\n" +
 	"\x05merge\x18\v \x01(\v2\x17.meridian.v1.ShardMergeR\x05merge\x124\n" +
-	"\x16has_automatic_boundary\x18\f \x01(\bR\x14hasAutomaticBoundary\x12=\n" +
+	"\x16has_automatic_boundary\x18\f \x01(\bR\x14hasAutomaticBoundary\x12<\n" +
+	"\x1amerge_cancellation_version\x18\r \x01(\x04R\x18mergeCancellationVersion\x12=\n" +
 	"\vlast_change\x18F \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
 	"lastChange\"\x82\x01\n" +
 	"\n" +
@@ -3529,11 +3557,12 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\tsuccessor\x18\x03 \x01(\rR\tsuccessor\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"R\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"w\n" +
 	"\fMergeRequest\x12\x14\n" +
 	"\x05lower\x18\x01 \x01(\rR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x02 \x01(\rR\x05upper\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"D\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12#\n" +
+	"\rsince_version\x18\x04 \x01(\x04R\fsinceVersion\"D\n" +
 	"\fInitialVoter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
@@ -3552,7 +3581,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
 	"\bstopping\x18\x16 \x01(\bR\bstopping\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xa5\x06\n" +
+	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xc6\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3579,7 +3608,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\x12*\n" +
 	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12%\n" +
 	"\x0eprepared_merge\x18G \x01(\x06R\rpreparedMerge\x12!\n" +
-	"\ffrozen_index\x18H \x01(\x04R\vfrozenIndex\"\xd1\x01\n" +
+	"\ffrozen_index\x18H \x01(\x04R\vfrozenIndex\x12\x1f\n" +
+	"\vmerge_error\x18I \x01(\tR\n" +
+	"mergeError\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

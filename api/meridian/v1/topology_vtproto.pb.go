@@ -505,6 +505,7 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.Parent = m.Parent
 	r.Merge = m.Merge.CloneVT()
 	r.HasAutomaticBoundary = m.HasAutomaticBoundary
+	r.MergeCancellationVersion = m.MergeCancellationVersion
 	r.LastChange = m.LastChange.CloneVT()
 	if rhs := m.Placement; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -583,6 +584,7 @@ func (m *MergeRequest) CloneVT() *MergeRequest {
 	r.Lower = m.Lower
 	r.Upper = m.Upper
 	r.Cancel = m.Cancel
+	r.SinceVersion = m.SinceVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -690,6 +692,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Load = m.Load.CloneVT()
 	r.PreparedMerge = m.PreparedMerge
 	r.FrozenIndex = m.FrozenIndex
+	r.MergeError = m.MergeError
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1857,6 +1860,9 @@ func (this *GroupRecord) EqualVT(that *GroupRecord) bool {
 	if this.HasAutomaticBoundary != that.HasAutomaticBoundary {
 		return false
 	}
+	if this.MergeCancellationVersion != that.MergeCancellationVersion {
+		return false
+	}
 	if !this.LastChange.EqualVT(that.LastChange) {
 		return false
 	}
@@ -1942,6 +1948,9 @@ func (this *MergeRequest) EqualVT(that *MergeRequest) bool {
 		return false
 	}
 	if this.Cancel != that.Cancel {
+		return false
+	}
+	if this.SinceVersion != that.SinceVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2160,6 +2169,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.FrozenIndex != that.FrozenIndex {
+		return false
+	}
+	if this.MergeError != that.MergeError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4260,6 +4272,11 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.MergeCancellationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeCancellationVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HasAutomaticBoundary {
 		i--
 		if m.HasAutomaticBoundary {
@@ -4531,6 +4548,11 @@ func (m *MergeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SinceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Cancel {
 		i--
@@ -4805,6 +4827,15 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MergeError) > 0 {
+		i -= len(m.MergeError)
+		copy(dAtA[i:], m.MergeError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MergeError)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.FrozenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrozenIndex))
@@ -6493,6 +6524,9 @@ func (m *GroupRecord) SizeVT() (n int) {
 	if m.HasAutomaticBoundary {
 		n += 2
 	}
+	if m.MergeCancellationVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeCancellationVersion))
+	}
 	if m.LastChange != nil {
 		l = m.LastChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6563,6 +6597,9 @@ func (m *MergeRequest) SizeVT() (n int) {
 	}
 	if m.Cancel {
 		n += 2
+	}
+	if m.SinceVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6734,6 +6771,10 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.FrozenIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrozenIndex))
+	}
+	l = len(m.MergeError)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11312,6 +11353,25 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAutomaticBoundary = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeCancellationVersion", wireType)
+			}
+			m.MergeCancellationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeCancellationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)
@@ -11740,6 +11800,25 @@ func (m *MergeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceVersion", wireType)
+			}
+			m.SinceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12899,6 +12978,38 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MergeError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ type MergeProgress struct {
 	PreparedID uint64
 	// FrozenIndex is the log entry that froze the shard, or 0.
 	FrozenIndex uint64
+	// LastError describes the failure of the last attempt to prepare or combine the files, or is "".
+	LastError string
 }
 
 // mergeState is a replica's part in a shard.Merge. The new shard's store is that of the lower parent with the rows of the upper, which
@@ -49,11 +52,14 @@ type mergeState struct {
 	hasExported bool
 
 	preparedID, frozenIndex atomic.Uint64
+	// lastError holds MergeProgress.LastError.
+	lastError atomic.Value
 }
 
 // GetMergeProgress is safe on any goroutine.
 func (s *Server) GetMergeProgress() MergeProgress {
-	return MergeProgress{s.merge.preparedID.Load(), s.merge.frozenIndex.Load()}
+	lastError, _ := s.merge.lastError.Load().(string)
+	return MergeProgress{s.merge.preparedID.Load(), s.merge.frozenIndex.Load(), lastError}
 }
 
 // PrepareMerge starts the work that shortens the pause of the merge mergeID, or with 0 discards that. A repeat changes nothing.
@@ -68,6 +74,7 @@ func (s *Server) PrepareMerge(mergeID uint64, isUpper bool) {
 			m.cancelCopy()
 		}
 		s.updateUrgency()
+		m.lastError.Store("")
 		if m.preparedID.Store(0); mergeID != 0 {
 			s.group.RequestCheckpoint()
 		} else {
@@ -108,6 +115,7 @@ func (s *Server) continueMerge() {
 	case s.shard.IsFrozen():
 		s.exportFrozenState()
 	default:
+		m.lastError.Store("")
 		m.preparedID.Store(m.id)
 	}
 }
@@ -124,7 +132,7 @@ func (s *Server) copyRows() {
 		defer cancel()
 		err := errors.Join(fs.RemoveAll(directory), fs.MkdirAll(directory, 0o700))
 		if availableBytes := s.getAvailableBytes(); !isFrozen && availableBytes < s.store.DiskBytes()+minFreeBytesAfterCopy {
-			err = fmt.Errorf("the disk has %d bytes free, and the rows take %d", availableBytes, s.store.DiskBytes())
+			err = fmt.Errorf("the copy of the rows needs free space: the disk has %d bytes free, and the rows take %d", availableBytes, s.store.DiskBytes())
 		}
 		var copied *store.SlotCopy
 		if err == nil {
@@ -172,8 +180,11 @@ func (s *Server) discardRowCopy() {
 
 // reportMergeError takes an error after which the work is repeated. The other replicas may finish the merge meanwhile. It is safe on any goroutine.
 func (s *Server) reportMergeError(err error) {
+	if errors.Is(err, context.Canceled) {
+		return
+	}
+	s.merge.lastError.Store(strings.ToValidUTF8(strings.ReplaceAll(err.Error(), "\n", "; "), "?"))
 	switch {
-	case errors.Is(err, context.Canceled):
 	case errors.Is(err, platform.ErrCorrupt):
 		s.reportDamage(err)
 	case s.isReplayer():

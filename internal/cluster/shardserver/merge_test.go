@@ -1,8 +1,12 @@
 package shardserver
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -13,6 +17,11 @@ import (
 // freezeShards has the shards 1 and 2 freeze for their merge into 3. It returns a function that starts that shard.
 func (c *testCluster) freezeShards() (startMerged func()) {
 	c.t.Helper()
+	return c.freezeShardsWithin(time.Second)
+}
+
+func (c *testCluster) freezeShardsWithin(timeout time.Duration) (startMerged func()) {
+	c.t.Helper()
 	c.runtime.ClusterVersion().Raise(clusterversion.Latest, clusterversion.Latest)
 	var created *Merged
 	c.merges.Create = func(merged Merged, _ func()) { created = &merged }
@@ -20,7 +29,7 @@ func (c *testCluster) freezeShards() (startMerged func()) {
 	for _, id := range []command.ShardID{1, 2} {
 		c.groups[id].server.ProposeMerge(shard.Merge{ID: 7, Lower: 1, Upper: 2, Merged: 3, SlotMap: slotMap})
 	}
-	if !c.environment.RunUntil(func() bool { return created != nil }, time.Second) {
+	if !c.environment.RunUntil(func() bool { return created != nil }, timeout) {
 		c.t.Fatal("the merged shard was not derived")
 	}
 	return func() {
@@ -74,5 +83,23 @@ func TestMergeLeavesNoGapAndOnePoller(t *testing.T) {
 	const idleSeconds = 10
 	if c.environment.RunUntil(func() bool { return false }, idleSeconds*time.Second); c.pollCount > 3*idleSeconds/2 {
 		t.Fatalf("%d polls of one idle shard in %d s, expected one a second", c.pollCount, idleSeconds)
+	}
+}
+
+func TestFrozenParentReportsTheErrorOfItsMerge(t *testing.T) {
+	c := newTestCluster(t)
+	upper := c.groups[2].server
+	injectedError := error(syscall.EACCES)
+	upper.options.FS = errorfs.Wrap(upper.options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, slotCopyDirectoryName) {
+			return injectedError
+		}
+		return nil
+	}))
+	var progress MergeProgress
+	c.environment.Schedule(500*time.Millisecond, func() { progress, injectedError = upper.GetMergeProgress(), nil })
+	c.freezeShardsWithin(3 * mergeRetryDelay)
+	if progress.FrozenIndex == 0 || !strings.Contains(progress.LastError, syscall.EACCES.Error()) {
+		t.Fatalf("progress %+v, expected a frozen shard with the injected error", progress)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// cacheTickCount is the least number of ticks between two writes of the cache file, unless a credential is revoked.
+// cacheTickCount is the least number of ticks between two writes of the cache file, unless a credential is revoked or a merge starts.
 const cacheTickCount = 10
 
 // ReadCache returns the State that an Agent cached at path, or initial if that is missing, unusable or older. isLost
@@ -50,12 +50,18 @@ type cacheWriter struct {
 	isWriting bool
 }
 
-// handleChanges saves a revocation without delay.
+// handleChanges saves a revocation or a started merge without delay.
 func (w *cacheWriter) handleChanges(changes *meridianv1.Topology) {
-	if slices.ContainsFunc(changes.Credentials, func(record *meridianv1.CredentialRecord) bool { return record.Credential.GetRevoked() }) {
+	hasRevocation := slices.ContainsFunc(changes.Credentials, func(record *meridianv1.CredentialRecord) bool { return record.Credential.GetRevoked() })
+	if hasRevocation || (State{changes}).hasStartedMerge() {
 		w.dueTick = 0
 		w.saveIfDue()
 	}
+}
+
+// hasSavedMerge reports whether the file has the started merge mergeID.
+func (w *cacheWriter) hasSavedMerge(mergeID uint64) bool {
+	return w.saved.Topology != nil && w.saved.hasStartedMerge() && w.saved.findMergingShard().Merge.Id == mergeID
 }
 
 // hasUnsavedState is false while the cache is lost: the damaged file is the record of that for the next process.

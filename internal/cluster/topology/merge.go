@@ -52,6 +52,11 @@ func (s State) FindRetiredShard(id uint32) *meridianv1.RetiredShard {
 	return findRecord(s.RetiredShards, getRetiredKey, id)
 }
 
+// HasCreatedShard reports whether the shard id exists, or has existed and was merged into another.
+func (s State) HasCreatedShard(id uint32) bool {
+	return s.FindGroup(id) != nil || s.FindRetiredShard(id) != nil
+}
+
 func getRetiredKey(record *meridianv1.RetiredShard) uint32 { return record.Id }
 
 // IsMerging reports whether the shard id is part of a merge that is planned or has started.
@@ -140,9 +145,12 @@ func (p *planner) requestMerge(request *meridianv1.MergeRequest) (mergedID uint3
 	case request.GetCancel():
 		if isPlanned {
 			p.cancelMerge(upper, "an operator asked for that")
+			p.editGroup(upper.Id).MergeCancellationVersion = p.Version
 		}
 	case successor != 0 && successor == p.FindRetiredShard(request.Lower).GetSuccessor():
 		return successor, nil
+	case !isPlanned && request.GetSinceVersion() != 0 && request.SinceVersion < upper.GetMergeCancellationVersion():
+		return 0, fmt.Errorf("the merge of shards %d and %d was cancelled", request.Lower, request.Upper)
 	case isPlanned && merging.Merge.Automatic:
 		p.editGroup(upper.Id).Merge.Automatic = false
 	case isPlanned:
@@ -232,10 +240,25 @@ func (s State) findMergeObstacle(upper *meridianv1.GroupRecord, leaders map[uint
 	if !haveEqualNodes(lower, upper) || !isInPlace(lower, leaders[lower.Id]) || !isInPlace(upper, leaders[upper.Id]) {
 		return "both to have all their replicas on the same nodes"
 	}
+	if failure := describeMergeFailure(upper, getReport); failure != "" {
+		return failure
+	}
 	for _, node := range upper.Placement {
 		for _, id := range []uint32{lower.Id, upper.Id} {
 			if s.FindNode(node).State != meridianv1.NodeState_NODE_STATE_ACTIVE || findReplicaReport(getReport(node), id).GetPreparedMerge() != upper.Merge.Id {
 				return fmt.Sprintf("node %d to prepare the files of shard %d, which needs free space for a copy of the rows of shard %d", node, id, upper.Id)
+			}
+		}
+	}
+	return ""
+}
+
+// describeMergeFailure names the first node that reports an error in the merge of upper, and that error, or returns "".
+func describeMergeFailure(upper *meridianv1.GroupRecord, getReport func(uint32) *meridianv1.NodeReport) string {
+	for _, node := range upper.Placement {
+		for _, id := range []uint32{upper.Merge.Lower, upper.Id} {
+			if message := findReplicaReport(getReport(node), id).GetMergeError(); message != "" {
+				return fmt.Sprintf("node %d to prepare the files of shard %d, which has failed (%s)", node, id, message)
 			}
 		}
 	}

@@ -37,7 +37,8 @@ func (r *reconciler) continueMerge(group replica.GroupStatus, state State, upper
 	if attempt.nextTick == 0 && id == upper.Id {
 		attempt.nextTick = r.agent.tick + upperParentTickCount
 	}
-	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick {
+	// After a restart without the topology group, only the cache has the route to the new shard.
+	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick || !r.agent.cache.hasSavedMerge(plan.Id) {
 		return
 	}
 	merge, _ := state.FindMerge()

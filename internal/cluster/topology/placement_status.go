@@ -23,12 +23,23 @@ func (b *statusBuilder) addPlacementWarnings() {
 				record.Id, 100*measured.BusyFraction, hot.First, 100*hot.Share)
 		}
 	}
-	if upper := b.state.findMergingShard(); upper != nil && upper.Merge.Merged == nil && !upper.Merge.Automatic {
-		if obstacle := b.state.findMergeObstacle(upper, b.leaders, func(node uint32) *meridianv1.NodeReport { return b.reports[node] }); obstacle != "" {
+	b.addMergeWarning()
+	b.addSiteWarnings()
+}
+
+func (b *statusBuilder) addMergeWarning() {
+	getReport := func(node uint32) *meridianv1.NodeReport { return b.reports[node] }
+	switch upper := b.state.findMergingShard(); {
+	case upper == nil:
+	case upper.Merge.Merged != nil:
+		if failure := describeMergeFailure(upper, getReport); failure != "" {
+			b.addWarning("the merge of shards %d and %d has started, and waits for %s: the node retries every second", upper.Merge.Lower, upper.Id, failure)
+		}
+	case !upper.Merge.Automatic:
+		if obstacle := b.state.findMergeObstacle(upper, b.leaders, getReport); obstacle != "" {
 			b.addWarning("the merge of shards %d and %d waits for %s: `meridian merge --cancel` ends it", upper.Merge.Lower, upper.Id, obstacle)
 		}
 	}
-	b.addSiteWarnings()
 }
 
 func (b *statusBuilder) addSiteWarnings() {

@@ -124,7 +124,7 @@ func (s *adminService) SplitShard(ctx context.Context, request *meridianv1.Split
 	if err != nil {
 		return nil, err
 	}
-	err = s.waitForState(ctx, func(state topology.State) bool { return state.FindGroup(response.CreatedId) != nil })
+	err = s.waitForState(ctx, func(state topology.State) bool { return state.HasCreatedShard(response.CreatedId) })
 	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, err
 }
 

@@ -31,7 +31,8 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 			continue
 		}
 		progress := machine.GetMergeProgress()
-		if replica.PreparedMerge, replica.FrozenIndex = progress.PreparedID, progress.FrozenIndex; replica.Leader {
+		replica.PreparedMerge, replica.FrozenIndex, replica.MergeError = progress.PreparedID, progress.FrozenIndex, progress.LastError
+		if replica.Leader {
 			replica.Load = machine.GetLoad()
 		}
 	}

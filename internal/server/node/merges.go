@@ -47,7 +47,7 @@ func (c *Core) routeMerges(state topology.State, changes *meridianv1.Topology) {
 }
 
 func (s *adminService) MergeShards(ctx context.Context, request *meridianv1.MergeShardsRequest) (*meridianv1.MergeShardsResponse, error) {
-	body := &meridianv1.MergeRequest{Lower: request.LowerShard, Upper: request.UpperShard, Cancel: request.Cancel}
+	body := &meridianv1.MergeRequest{Lower: request.LowerShard, Upper: request.UpperShard, Cancel: request.Cancel, SinceVersion: request.SinceVersion}
 	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MergeShards{MergeShards: body}})
 	response := &meridianv1.MergeShardsResponse{}
 	if err != nil || request.Cancel {
