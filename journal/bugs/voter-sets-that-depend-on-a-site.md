@@ -18,6 +18,14 @@ It now keeps that learner, as a move does. A reduction also no longer waits for 
 
 **Wrong guess.** I took the first two rows and the fourth for all of it. The new test then failed 15 of 30 seeds on the third, which the waiting reduction had made more frequent.
 
+**An independent tester (a model) broke that fix in three ways.** The first two had one cause: the reduction chose among the placement, and not among the voters.
+
+| Find | Fix |
+|---|---|
+| It kept a learner for its site and waited for its promotion, which waited for a second learner that was dead | The reduction chooses among the voters that are not lost, and takes a learner only if those are too few |
+| It dropped a site's only voter, which was the source of a stalled move | That voter is a candidate too |
+| A merge moved a shard of three replicas toward one that still had five, and so to y, z, z | A merge waits for equal counts, and makes no sound shard depend on a site. The upper shard may move for its sites meanwhile (`TestMergeMovesNoSecondReplicaIntoASite`) |
+
 **Cost.** A growth gains its voters when the slower of two copies ends. With sites, a reduction or a drain can wait for up to `--dead-node-timeout` for a node that is down. A formation takes one move longer if its first three nodes share a site.
 
 **Tests.** `TestNoVoterSetDependsOnASite` runs real agents and replicas in simulated time through changes of the count, drains and restarts, and checks each leader's voter sets after every event. The old code failed 12 of 12 seeds, and the new one passes 80.

@@ -10,3 +10,5 @@
 Rewriting the values before decoding would have lost the line numbers of the library's own errors. Catalogs and imports are JSON, whose parsers refuse both.
 
 **Test.** Ten cases in `TestErrorsNameTheCause`.
+
+An independent tester (a model) found that the first version panicked on an alias as a key. That is an eleventh case.

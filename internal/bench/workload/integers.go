@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -20,10 +21,7 @@ var (
 // checkNumbers refuses the numbers in node that the YAML library would change: it reads a leading 0 as octal, and truncates a
 // fraction for an integer. node has been decoded into a value of targetType, and name is its key.
 func checkNumbers(node *yaml.Node, targetType reflect.Type, name string) error {
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
-	if targetType.Kind() == reflect.Pointer {
+	if node = resolveAlias(node); targetType.Kind() == reflect.Pointer {
 		targetType = targetType.Elem()
 	}
 	if targetType == reflect.TypeFor[Distribution]() {
@@ -42,7 +40,7 @@ func checkNumbers(node *yaml.Node, targetType reflect.Type, name string) error {
 		case node.Kind == yaml.MappingNode && index%2 == 0:
 			continue
 		case node.Kind == yaml.MappingNode && node.Content[index-1].Tag != "!!merge":
-			childName = node.Content[index-1].Value
+			childName = resolveAlias(node.Content[index-1]).Value
 			childType = findMemberType(targetType, childName)
 		}
 		if err := checkNumbers(child, childType, childName); err != nil {
@@ -52,10 +50,15 @@ func checkNumbers(node *yaml.Node, targetType reflect.Type, name string) error {
 	return nil
 }
 
+func resolveAlias(node *yaml.Node) *yaml.Node { return cmp.Or(node.Alias, node) }
+
 // findMemberType returns the type of the value of key in a map or a struct.
 func findMemberType(container reflect.Type, key string) reflect.Type {
 	if container.Kind() == reflect.Map {
 		return container.Elem()
+	}
+	if container.Kind() != reflect.Struct {
+		return reflect.TypeFor[string]()
 	}
 	for _, field := range reflect.VisibleFields(container) {
 		if tag := field.Tag.Get("yaml"); tag == key || tag == "" && strings.ToLower(field.Name) == key {

@@ -59,7 +59,8 @@ func (p *planner) colocateMerge() {
 	}
 	lower, upper := p.findGroup(p.Merge.Lower), p.findGroup(p.Merge.Upper)
 	sources := lower.listReplicasOutside(upper)
-	if len(sources) == 0 || !lower.IsMovable || !lower.IsInPlace || lower.hasMoved {
+	// While only one of the two has a new replica count, the upper's nodes may be too many in one site for the lower.
+	if len(sources) == 0 || len(lower.replicas) != len(upper.replicas) || !lower.IsMovable || !lower.IsInPlace || lower.hasMoved {
 		return
 	}
 	for _, missing := range upper.listReplicasOutside(lower) {
@@ -71,7 +72,9 @@ func (p *planner) colocateMerge() {
 		source := slices.MaxFunc(sources, func(a, b replica) int {
 			return cmp.Or(compareBools(a.node.rack == target.rack, b.node.rack == target.rack), compareBools(a.node.site == target.site, b.node.site == target.site))
 		})
-		if !sharesRack(target, lower.listOtherReplicas(source.node)) {
+		others := lower.listOtherReplicas(source.node)
+		losesTolerance := p.sites.countSurplus(lower.replicas) == 0 && p.sites.getPenalty(others, target.site) >= surplusPenalty
+		if !sharesRack(target, others) && !losesTolerance {
 			p.moveReplica(lower, source.node, target, fmt.Sprintf("to merge with shard %d", upper.ID))
 			return
 		}

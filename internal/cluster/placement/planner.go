@@ -208,9 +208,9 @@ func (g *group) listNodeIDs() []uint32 {
 }
 
 // canMoveFreely reports whether the group may get a move that no failure requires.
-func (g *group) canMoveFreely() bool {
-	return g.IsMovable && g.IsInPlace && !g.IsSplitting && !g.isMerging && !g.hasMoved
-}
+func (g *group) canMoveFreely() bool { return g.isStable() && !g.isMerging }
+
+func (g *group) isStable() bool { return g.IsMovable && g.IsInPlace && !g.IsSplitting && !g.hasMoved }
 
 func sharesRack(n *node, replicas []replica) bool {
 	return slices.ContainsFunc(replicas, func(r replica) bool { return r.node.rack == n.rack })

@@ -98,19 +98,14 @@ func (p *planner) addReplicas(g *group, isCopied bool) bool {
 }
 
 // removeReplicas cuts the placement of g to the replica count in one step, and reports false if one that would remain is not current.
-// If the replicas that are not lost allow a placement that survives the loss of any site, it waits for those.
+// If the voters that are not lost allow a placement that survives the loss of any site, it waits for those.
 func (p *planner) removeReplicas(g *group) bool {
-	kept := p.chooseKeptReplicas(g, true)
+	candidates := p.listReductionCandidates(g)
+	kept := p.chooseKeptReplicas(candidates, true)
 	if p.sites.countSurplus(kept) > 0 {
-		kept = p.chooseKeptReplicas(g, false)
+		kept = p.chooseKeptReplicas(candidates, false)
 	}
-	// An incoming replica may take over from a lost voter, as in a move.
-	mayKeepIncoming := len(g.FormerVoters) == 0 &&
-		!slices.ContainsFunc(g.replicas, func(r replica) bool { return !slices.Contains(kept, r) && !r.IsIncoming && !r.isLost() })
-	isUsable := func(r replica) bool {
-		return r.IsCurrent || mayKeepIncoming && r.IsIncoming && r.node.IsHealthy && !r.isLost()
-	}
-	if slices.ContainsFunc(kept, func(r replica) bool { return !isUsable(r) }) {
+	if slices.ContainsFunc(kept, func(r replica) bool { return !r.isReadyToStay() }) {
 		return false
 	}
 	g.setReplicas(kept)
@@ -118,10 +113,28 @@ func (p *planner) removeReplicas(g *group) bool {
 	return true
 }
 
-// chooseKeptReplicas returns the best replicas of g. IsCurrent is one sample, and often false for a healthy follower under load, so
+func (r replica) isReadyToStay() bool {
+	return r.IsCurrent || r.IsIncoming && r.node.IsHealthy && !r.isLost()
+}
+
+// listReductionCandidates returns the voters of g, so a reduction undoes an unfinished growth or move. Only if too few of them are
+// left, it returns the placement, whose incoming replicas then take over from lost voters as in a move.
+func (p *planner) listReductionCandidates(g *group) []replica {
+	voters := slices.DeleteFunc(g.listOtherReplicas(nil), func(r replica) bool { return r.IsIncoming || r.isLost() })
+	for _, id := range g.FormerVoters {
+		if n := p.findNode(id); !n.IsDead && !n.HasUnwritableDisk && !sharesRack(n, voters) {
+			voters = append(voters, replica{Replica{Node: id, IsCurrent: n.IsHealthy}, n})
+		}
+	}
+	if len(voters) < p.ReplicaCount {
+		return g.listOtherReplicas(nil)
+	}
+	return voters
+}
+
+// chooseKeptReplicas returns the best of kept. IsCurrent is one sample, and often false for a healthy follower under load, so
 // ranksSitesFirst puts the sites before it.
-func (p *planner) chooseKeptReplicas(g *group, ranksSitesFirst bool) []replica {
-	kept := g.listOtherReplicas(nil)
+func (p *planner) chooseKeptReplicas(kept []replica, ranksSitesFirst bool) []replica {
 	listWithout := func(removed replica) []replica {
 		return slices.DeleteFunc(slices.Clone(kept), func(r replica) bool { return r == removed })
 	}

@@ -94,7 +94,8 @@ func SpreadOverSites(cluster Cluster) []Decision {
 // spreadOverSites moves a replica of each group that the loss of one site would stop, or that has none in a leading site.
 func (p *planner) spreadOverSites() {
 	for _, g := range p.groups {
-		if !g.canMoveFreely() {
+		// A merge that has not started waits for these moves.
+		if !g.isStable() || g.isMerging && p.sites.countSurplus(g.replicas) == 0 {
 			continue
 		}
 		penalty := p.sites.getPlacementPenalty(g.replicas)

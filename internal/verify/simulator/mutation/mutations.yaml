@@ -527,7 +527,7 @@
 - name: keep-a-replica-that-is-not-current
   test: TestFewerReplicasKeepOnlyCurrentOnes
   file: internal/cluster/placement/replicas.go
-  original: "if slices.ContainsFunc(kept, func(r replica) bool { return !isUsable(r) }) {"
+  original: "if slices.ContainsFunc(kept, func(r replica) bool { return !r.isReadyToStay() }) {"
   mutated: "if false {"
 - name: allow-a-majority-in-one-site
   test: TestReplicasOfADeadSiteAreRebuiltAndReturnToIt
