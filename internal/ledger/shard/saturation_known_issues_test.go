@@ -1,0 +1,246 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+)
+
+// These tests count the shard's own bytes, items, consensus rounds and logged time, so none depends on the machine.
+
+const smallMemoryLimitBytes = 1 << 20
+
+// restartWithSmallMemoryLimit leaves no account or book resident.
+func (s *testShard) restartWithSmallMemoryLimit() {
+	s.restart()
+	s.SetMemoryLimit(smallMemoryLimitBytes)
+	if err := s.checkResidentBytes(); err != nil {
+		s.cluster.t.Fatalf("after the restart: %v", err)
+	}
+}
+
+// checkResidentBytes allows twice the limit, which is what docs/containers.md gives a node.
+func (s *testShard) checkResidentBytes() error {
+	if residentBytes, _, _ := s.GetMemoryUsage(); residentBytes > 2*smallMemoryLimitBytes {
+		return fmt.Errorf("%d bytes are resident, expected at most twice the limit of %d", residentBytes, smallMemoryLimitBytes)
+	}
+	return nil
+}
+
+func (c *testCluster) importItems(account uint64, items *meridianv1.ItemColumns) (firstItemID uint64) {
+	action := &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}}
+	return c.execute(c.newAction(account, action)).Action.CreatedItemIds[0]
+}
+
+func newItemColumns(itemCount, attributeBytes int) *meridianv1.ItemColumns {
+	return &meridianv1.ItemColumns{
+		Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount),
+		AttributeLengths: slices.Repeat([]uint32{uint32(attributeBytes)}, itemCount), Attributes: make([]byte, itemCount*attributeBytes),
+	}
+}
+
+func TestKnownIssueSmallRequestsLoadAccountsBeyondTheMemoryLimit(t *testing.T) {
+	for name, newRequest := range map[string]func(c *testCluster, account uint64) *meridianv1.Request{
+		"deposits": func(c *testCluster, account uint64) *meridianv1.Request {
+			return c.newTransaction(account, mintMoney(account, 10))
+		},
+		"reads of wallets on two shards": func(c *testCluster, account uint64) *meridianv1.Request {
+			request := newRead(account, c.newAccount(2, 0))
+			request.GetRead().Accounts[0].ItemLimit = 0
+			return request
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			var requests []*meridianv1.Request
+			for range 64 {
+				account := c.newAccount(1, 0)
+				c.importItems(account, newItemColumns(200, 500))
+				requests = append(requests, newRequest(c, account))
+			}
+			c.shards[1].restartWithSmallMemoryLimit()
+			c.submitInOneEntry(requests...)
+			knownissue.ExpectFailure(t, c.shards[1].checkResidentBytes())
+		})
+	}
+}
+
+func TestKnownIssueSmallBooksStayResidentBeyondTheMemoryLimit(t *testing.T) {
+	const bookCount = 4000
+	c := newTestCluster(t)
+	s, bidder := c.shards[1], c.newAccount(1, bookCount)
+	var commodities []uint32
+	for commodity := uint32(1); len(commodities) < bookCount; commodity++ {
+		if c.slotMap.FindShard(command.BookSlot(commodity)) == 1 {
+			commodities, s.records = append(commodities, commodity), nil // No request is retried, and FindRequest scans the records.
+			c.execute(c.newBuy(bidder, commodity, 1, 1))
+		}
+	}
+	s.restartWithSmallMemoryLimit()
+	for _, commodity := range commodities {
+		if response := new(meridianv1.Response); !s.TryRead(c.compile(newBookRead(commodity, bidder)), response) || response.Error != nil {
+			t.Fatalf("read of book %d: %v, expected a view", commodity, response)
+		}
+	}
+	// A read changes nothing, so all of these books could be evicted.
+	for range 40 {
+		c.tick(1, MaxTickMs)
+	}
+	knownissue.ExpectFailure(t, s.checkResidentBytes())
+}
+
+func TestKnownIssueLeaseCommandsOfOneEntryVisitUnboundedItems(t *testing.T) {
+	const itemCount, pairCount, maxVisitedCount = 5000, 50, 2 * command.MaxLeaseItemCount
+	c := newTestCluster(t)
+	player, items := c.newAccount(1, 0), newItemColumns(itemCount, 0)
+	items.ContainerIndexes = append([]uint32{0}, slices.Repeat([]uint32{1}, itemCount-1)...)
+	containerID, session := c.importItems(player, items), c.execute(c.newOpenSession(c.newAccount(1, 0))).Session.Session
+	c.execute(c.newCheckout(player, session, 0))
+	var requests []*meridianv1.Request
+	for range pairCount {
+		for _, body := range []string{"return", "extend_lease"} {
+			requests = append(requests, withLease(c.parseAction(player, "%s {item_ids: %d}", body, containerID), session, 1))
+		}
+	}
+	waiters := c.submitInOneEntry(requests...)
+	c.requireCode(waiters[0], meridianv1.Code_CODE_OK)
+	visitedCount := 0
+	for _, waiter := range waiters {
+		if response := c.responses[waiter]; response != nil && response.Error == nil {
+			visitedCount += itemCount // Each command changes the lease mark of every item.
+		}
+	}
+	var violation error
+	if visitedCount > maxVisitedCount {
+		violation = fmt.Errorf("one entry visited %d items, expected at most %d", visitedCount, maxVisitedCount)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// busySeller is an account on shard 1 that sells single units of one stack in a book on shard 3, which takes two rounds each.
+type busySeller struct {
+	*lockstep
+	account, stack uint64
+	commodity      uint32
+}
+
+func newBusySeller(t *testing.T) busySeller {
+	l := newLockstep(t)
+	b := busySeller{lockstep: l, account: l.newAccount(1, 0), commodity: l.findCommodity(3)}
+	b.stack = l.mintItem(b.account, b.commodity, 1e6)
+	return b
+}
+
+func (b busySeller) newSell(price int64) *meridianv1.Request {
+	return b.newOrder(b.account, &meridianv1.PlaceOrder{Commodity: b.commodity, Side: meridianv1.Side_SIDE_SELL, Price: price, Quantity: 1, ItemId: b.stack})
+}
+
+// countSettlementRounds returns the rounds until another maker on the shard of a seller with 100 queued orders has its proceeds.
+func countSettlementRounds(t *testing.T, hasSellerFill bool) int {
+	b := newBusySeller(t)
+	maker, buyer, quantity := b.newMaker(1, b.commodity, 100, 1), b.newAccount(3, 1000), int64(1)
+	if b.execute(b.newSell(101)); hasSellerFill {
+		quantity++
+	}
+	b.execute(b.newBuy(buyer, b.commodity, 101, quantity))
+	for range 100 {
+		b.submit(b.newSell(200))
+	}
+	b.tick(3, 50)
+	for b.roundCount < 1000 {
+		b.runRound(nil)
+		if response := b.tryRead(maker); response != nil && getBalance(response.Read.Accounts[0]) > 0 {
+			return b.roundCount
+		}
+		if b.roundCount%10 == 0 {
+			b.runTicksWithoutDelivery(50)
+		}
+	}
+	t.Fatalf("the maker has no proceeds after %d rounds", b.roundCount)
+	return 0
+}
+
+func (c *testCluster) runTicksWithoutDelivery(elapsedMs uint64) {
+	for _, id := range testShardIDs {
+		c.tick(id, elapsedMs)
+	}
+}
+
+func TestKnownIssueBusySellerDelaysTheSettlementOfAnotherMaker(t *testing.T) {
+	const maxRoundCount = 50
+	if roundCount := countSettlementRounds(t, false); roundCount > maxRoundCount {
+		t.Fatalf("without a fill of the seller, the settlement took %d rounds, expected at most %d", roundCount, maxRoundCount)
+	}
+	var violation error
+	if roundCount := countSettlementRounds(t, true); roundCount > maxRoundCount {
+		violation = fmt.Errorf("the settlement took %d rounds, expected at most %d", roundCount, maxRoundCount)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// freezeBusySeller submits orderCount orders in every other round, and a freeze once attemptTimeoutMs have passed. It returns the freeze's error.
+func freezeBusySeller(t *testing.T, orderCount int) error {
+	const tickMs, roundsPerTick = 50, 4
+	b := newBusySeller(t)
+	var freeze Waiter
+	for tickIndex := 0; freeze == 0 || b.responses[freeze] == nil && tickIndex < 3*attemptTimeoutMs/tickMs; tickIndex++ {
+		for range roundsPerTick / 2 {
+			for range orderCount {
+				b.submit(b.newSell(200))
+			}
+			b.runRound(nil)
+			b.runRound(nil)
+		}
+		if tickIndex == attemptTimeoutMs/tickMs {
+			freeze = testMarket{testCluster: b.testCluster}.submitAsOperator(b.newFreeze(b.account, true))
+		}
+		b.runTicksWithoutDelivery(tickMs)
+	}
+	return b.checkFinalResponse(freeze)
+}
+
+func TestKnownIssueBusyAccountTimesOutItsFreeze(t *testing.T) {
+	if err := freezeBusySeller(t, 1); err != nil {
+		t.Fatalf("at the rate that the stack serves: %v", err)
+	}
+	knownissue.ExpectFailure(t, freezeBusySeller(t, 4))
+}
+
+// measureExpiryMs returns the logged time for which a session that is never renewed lives, while another is renewed every renewalIntervalMs.
+func measureExpiryMs(t *testing.T, timeoutMs uint32, renewalIntervalMs uint64) (elapsedMs uint64) {
+	const tickMs = 100
+	c := newTestCluster(t)
+	s, sessions := c.shards[1], c.openSessions(2, func() uint32 { return timeoutMs })
+	for isLive := true; isLive; {
+		// The leader chooses the type of each tick in the same way.
+		if elapsedMs += tickMs; s.AreRenewalsDelayed() {
+			s.applyEntry(func() { s.ApplyGraceTick(tickMs) })
+		} else {
+			c.tick(1, tickMs)
+		}
+		if c.deliverAmong(); elapsedMs%renewalIntervalMs == 0 {
+			c.execute(newRenewal(sessions[0]))
+		}
+		ended, opened := s.GetLiveIncarnations(sessions[1].Location)
+		if isLive = ended < opened; elapsedMs > 2*maxGraceMs {
+			t.Fatalf("the session is still live after %d ms", elapsedMs)
+		}
+	}
+	return elapsedMs
+}
+
+func TestKnownIssueOneLateRenewalDelaysTheExpiryOfAnotherSession(t *testing.T) {
+	const timeoutMs, maxExpiryMs = 5000, 5500
+	if expiryMs := measureExpiryMs(t, timeoutMs, 1000); expiryMs < timeoutMs || expiryMs > maxExpiryMs {
+		t.Fatalf("without a late renewal, the session expired after %d ms, expected %d to %d", expiryMs, timeoutMs, maxExpiryMs)
+	}
+	var violation error
+	if expiryMs := measureExpiryMs(t, timeoutMs, 3500); expiryMs > maxExpiryMs {
+		violation = fmt.Errorf("the session expired after %d ms, expected at most %d", expiryMs, maxExpiryMs)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
