@@ -5,16 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/textfile"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -25,15 +23,12 @@ const (
 
 // Read returns the catalog in the JSON file at path, validated and sorted as the ledger stores it.
 func Read(path string) (*meridianv1.Catalog, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	catalog := new(meridianv1.Catalog)
-	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err == nil {
-		err = protojson.Unmarshal(content, catalog)
-	}
-	if err != nil {
+	if err := protojson.Unmarshal(content, catalog); err != nil {
 		return nil, fmt.Errorf("%s is not a catalog in JSON: %w", path, err)
 	}
 	request := client.NewPublishCatalog(catalog, "")

@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"slices"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/dovetailforge/meridian/internal/base/textfile"
 )
 
 // Write writes the plan as indented JSON.
@@ -24,10 +22,7 @@ func (p *Plan) Write(output io.Writer) error {
 
 // ReadPlan returns the plan in the file at path, which an operator may have edited.
 func ReadPlan(path string) (*Plan, error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	}
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

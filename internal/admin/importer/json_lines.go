@@ -15,12 +15,11 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	json "github.com/go-json-experiment/json/v1"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/textfile"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -72,8 +71,7 @@ type jsonLinesReader struct {
 // NewJSONLinesSource returns the accounts of input, which has the format of docs/import.md. The
 // source checks everything that does not depend on the ledger's state.
 func NewJSONLinesSource(input io.Reader) Source {
-	input = transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	reader := &jsonLinesReader{scanner: bufio.NewScanner(input), accountLines: map[uint64]int{}}
+	reader := &jsonLinesReader{scanner: bufio.NewScanner(textfile.NewReader(input)), accountLines: map[uint64]int{}}
 	reader.scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
 	reader.scanner.Split(reader.scanLine)
 	return reader.readAccount

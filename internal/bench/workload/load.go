@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"math"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/dovetailforge/meridian/internal/base/textfile"
 	"github.com/dovetailforge/meridian/workloads"
 )
 
@@ -36,7 +36,7 @@ func readBuiltIn(name string) ([]byte, error) {
 func Load(nameOrPath string) (*Workload, error) {
 	content, err := readBuiltIn(nameOrPath)
 	if err != nil {
-		if content, err = os.ReadFile(nameOrPath); err != nil {
+		if content, err = textfile.ReadFile(nameOrPath); err != nil {
 			return nil, fmt.Errorf("workload %q is neither one of %s nor a readable file: %w",
 				nameOrPath, strings.Join(ListNames(), ", "), err)
 		}
