@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 )
 
 const (
@@ -28,6 +29,8 @@ type accountImport struct {
 	parts   []*meridianv1.ImportAccount
 	// resumesFirstRelease is Options.ResumesFirstRelease.
 	resumesFirstRelease bool
+	// getRules is pipeline.getRules.
+	getRules func() (*catalog.Rules, error)
 }
 
 // newAccountImport gives the first part a digest of the others. That part commits first, so the ledger
@@ -70,8 +73,14 @@ func (a *accountImport) newRequest(part *meridianv1.ImportAccount, requestID []b
 // sendMissingParts commits the parts that no earlier run has, in order.
 func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Client) error {
 	requests, err := a.findMissingParts(ctx, ledger)
+	committedCount := len(a.parts) - len(requests)
+	if err == nil && committedCount == 0 && len(a.parts) > 1 {
+		err = a.checkCatalog()
+	}
 	for index := 0; index < len(requests) && err == nil; index++ {
-		_, err = ledger.Call(ctx, requests[index])
+		if _, err = ledger.Call(ctx, requests[index]); committedCount+index > 0 && isCatalogRejection(client.GetCode(err)) {
+			return fmt.Errorf("%w; the line is imported in part and must stay unchanged: publish a catalog that accepts it", err)
+		}
 	}
 	if client.GetCode(err) == meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
 		return a.newConflictError()

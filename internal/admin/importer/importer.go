@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/catalog"
 )
 
 const (
@@ -61,6 +63,8 @@ type pipeline struct {
 	Options
 	ledger *client.Client
 	slots  chan struct{}
+	// getRules reads the catalog once, for the first account that has several parts.
+	getRules func() (*catalog.Rules, error)
 	// submittedCount numbers the accounts.
 	submittedCount int
 	// failure is that of the earliest account that was submitted and failed.
@@ -82,6 +86,7 @@ func Run(ctx context.Context, source Source, options Options) error {
 	}
 	defer ledger.Close()
 	p := &pipeline{Options: options, ledger: ledger, slots: make(chan struct{}, slotCount)}
+	p.getRules = sync.OnceValues(func() (*catalog.Rules, error) { return fetchRules(ctx, ledger) })
 	for err == nil && p.failure.Load() == nil {
 		var account Account
 		if account, err = source(); err == nil {
@@ -126,7 +131,7 @@ func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 	if err := p.acquireSlots(ctx, usedSlotCount); err != nil {
 		return err
 	}
-	pending.resumesFirstRelease = p.ResumesFirstRelease
+	pending.resumesFirstRelease, pending.getRules = p.ResumesFirstRelease, p.getRules
 	accountIndex := p.submittedCount
 	p.submittedCount++
 	finish := func(err error) {
