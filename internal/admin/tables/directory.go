@@ -3,6 +3,7 @@ package tables
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,8 +46,12 @@ func CreateDirectory(path string, format Format) (*Directory, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s exists: expected the path of a new directory", path)
 	}
-	temporaryPath, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".incomplete-")
-	return &Directory{path: path, temporaryPath: temporaryPath, format: format}, err
+	// os.MkdirTemp would use mode 0700, whatever the umask.
+	temporaryPath := path + ".incomplete-" + rand.Text()[:10]
+	if err := os.Mkdir(temporaryPath, 0o777); err != nil {
+		return nil, err
+	}
+	return &Directory{path: path, temporaryPath: temporaryPath, format: format}, nil
 }
 
 func (d *Directory) finishTables() error {
