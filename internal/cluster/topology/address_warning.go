@@ -14,3 +14,21 @@ func (b *statusBuilder) addAddressWarning(node *meridianv1.NodeStatus) {
 		}
 	}
 }
+
+// addSharedAddressWarnings reports each client address of several live nodes. The nodes' own checks can miss a load
+// balancer, which sometimes leads to the right node.
+func (b *statusBuilder) addSharedAddressWarnings() {
+	nodeIDs := map[string][]uint32{}
+	for _, node := range b.status.Nodes {
+		if address := node.Location.GetClientAddress(); node.Live {
+			nodeIDs[address] = append(nodeIDs[address], node.Id)
+		}
+	}
+	for _, node := range b.status.Nodes {
+		address := node.Location.GetClientAddress()
+		if ids := nodeIDs[address]; len(ids) > 1 && ids[0] == node.Id {
+			b.addWarning("%d nodes, the first of which are %d and %d, advertise the same client address %s, so backups fail and clients cannot reach a shard's leader: "+
+				"give each its own --advertise, and name a load balancer with --certificate-host", len(ids), ids[0], ids[1], address)
+		}
+	}
+}

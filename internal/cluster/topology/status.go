@@ -241,6 +241,7 @@ func (b *statusBuilder) addWarning(format string, arguments ...any) {
 }
 
 func (b *statusBuilder) addWarnings() {
+	b.addSharedAddressWarnings()
 	liveCount := 0
 	for _, node := range b.status.Nodes {
 		if node.Live {

@@ -97,3 +97,15 @@ func TestStoppingNodeIsNeitherSettledNorTolerated(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusReportsLiveNodesWithOneClientAddress(t *testing.T) {
+	b := statusBuilder{status: &meridianv1.ClusterStatus{}}
+	for index, address := range []string{"balancer:1", "own:1", "balancer:1", "own:1", "balancer:1"} {
+		// Node 4 is down, and node 2 may have taken over its address.
+		b.status.Nodes = append(b.status.Nodes, &meridianv1.NodeStatus{Id: uint32(index + 1), Live: index != 3, Location: &meridianv1.NodeLocation{ClientAddress: address}})
+	}
+	b.addSharedAddressWarnings()
+	if expected := "3 nodes, the first of which are 1 and 3, advertise the same client address balancer:1"; len(b.status.Warnings) != 1 || !strings.HasPrefix(b.status.Warnings[0], expected) {
+		t.Errorf("warnings %q, expected only %q", b.status.Warnings, expected)
+	}
+}
