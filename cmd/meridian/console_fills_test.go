@@ -9,6 +9,17 @@ import (
 	"github.com/dovetailforge/meridian/client"
 )
 
+// waitForWallet returns once account has a wallet, which a seller gets with its first settlement.
+func (r commandRunner) waitForWallet(ledger *client.Client, account uint64) {
+	for isSettled := false; !isSettled; {
+		view, err := ledger.ReadAccount(r.t.Context(), &meridianv1.AccountQuery{Account: account, Wallets: true})
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		isSettled = len(view.Wallets) > 0
+	}
+}
+
 func TestConsoleShowsFillInSellersHistory(t *testing.T) {
 	r := startCommandRunner(t)
 	service, seller, buyer := r.dialRole("service"), client.Party{Account: 7}, client.Party{Account: 8}
@@ -20,13 +31,7 @@ func TestConsoleShowsFillInSellersHistory(t *testing.T) {
 	ask := &meridianv1.PlaceOrder{Commodity: 34, Side: meridianv1.Side_SIDE_SELL, Price: 100, Quantity: 5, ItemId: loot.Action.CreatedItemIds[0]}
 	r.expectCode(service, client.NewPlaceOrder(seller, ask), meridianv1.Code_CODE_OK)
 	r.expectCode(service, client.NewPlaceOrder(buyer, &meridianv1.PlaceOrder{Commodity: 34, Side: meridianv1.Side_SIDE_BUY, Price: 100, Quantity: 3}), meridianv1.Code_CODE_OK)
-	for isSettled := false; !isSettled; {
-		view, err := service.ReadAccount(t.Context(), &meridianv1.AccountQuery{Account: seller.Account, Wallets: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		isSettled = len(view.Wallets) > 0
-	}
+	r.waitForWallet(service, seller.Account)
 
 	tab := startBrowser(t)
 	tab.loadPage(r.expectOutput(`https://\S+`, "console"))

@@ -85,8 +85,7 @@ export function parseRequestID(text = "") {
 }
 
 /** Accepts only decimal digits, since the API also reads "1e3" as a number. @param {string} label @param {string} text */
-export function parseID(label, text, bitCount = 64) {
-  const maxID = 2n ** BigInt(bitCount) - 1n;
+export function parseID(label, text, bitCount = 64, maxID = 2n ** BigInt(bitCount) - 1n) {
   if (!/^\d+$/.test(text) || BigInt(text) === 0n || BigInt(text) > maxID) {
     throw new Error(`${label} “${text}” is not a whole number from 1 to ${maxID}.`);
   }

@@ -54,22 +54,26 @@ function createOrderTable(account) {
   });
 }
 
-const historyTitle = "History, newest first";
+const historyTitle = "History, newest first", refusalCodes = ["CODE_INVALID_ARGUMENT", "CODE_LIMIT_EXCEEDED"];
 
 /** Throws if filter is invalid. @param {string} account @param {Record<string, string>} filter */
 function createFilteredRecordTable(account, filter) {
   const itemType = filter.type ? Number(parseID("Item type", filter.type, 32)) : 0;
   const query = { account, kind: filter.kind, before: filter.before ? { timestamp: convertToTimestamp(parseTime("Time", filter.before)) } : undefined };
-  return createRecordTable(historyTitle, "list_history", query, itemType ? (effect) => effect.item_type === itemType : undefined);
+  return createRecordTable(historyTitle, "list_history", query, itemType ? (effect) => effect.item_type === itemType || effect.commodity === itemType : undefined);
 }
 
-/** An invalid filter gives an error below its form. @param {string} account @param {Record<string, string>} filter */
+/** A filter that the page or the ledger refuses gives an error below its form. @param {string} account @param {Record<string, string>} filter */
 function createHistoryTable(account, filter) {
-  let table;
+  const createError = (/** @type {unknown} */ error) => createElement("p", { class: "bad" }, formatError(error));
+  let /** @type {{section: Element, appendPage: () => Promise<unknown>}} */ table;
   try {
-    table = createFilteredRecordTable(account, filter);
+    const { section, appendPage } = createFilteredRecordTable(account, filter);
+    const showRefusal = (/** @type {Error} */ error) => (
+      refusalCodes.includes(String(error.cause)) ? section.lastElementChild?.replaceWith(createError(error)) : Promise.reject(error));
+    table = { section, appendPage: () => appendPage().catch(showRefusal) };
   } catch (error) {
-    table = { section: createSection(historyTitle, createElement("p", { class: "bad" }, formatError(error))), appendPage: async () => {} };
+    table = { section: createSection(historyTitle, createError(error)), appendPage: async () => {} };
   }
   const labels = { type: "Item type", kind: "Kind (exact case), such as kill or place order", before: "Before (UTC): 2027-01-31 18:30" };
   table.section.firstElementChild?.after(createForm(labels, filter, "Filter", (values) => openView(formatFragment(`account/${account}`, values))));
@@ -108,6 +112,12 @@ function describeDeletion(record) {
     ...record.effects.map(describeEffect));
 }
 
+/** A sell order deletes a stack that it takes whole, but its units remain. @param {Message | undefined} record The item's last transaction. */
+function createDeletedStackFigure(record) {
+  const sale = record?.effects?.find((/** @type {Message} */ { type }) => type === "EFFECT_TYPE_ITEM_TO_MARKET");
+  return sale ? createFigure("Stack", `Put into sell order ${sale.order_id}`) : createFigure("Stack", "No longer exists", "bad");
+}
+
 /** @param {string[]} parameters */
 export async function renderItem([id]) {
   const itemID = parseID("Item", id), response = await findInLedger({ get_item: { item_id: itemID } });
@@ -121,7 +131,7 @@ export async function renderItem([id]) {
   const figures = item ? [
     createFigure("Stack", `${formatInteger(item.quantity)} of type ${item.type}`), createFigure("Owner", createLink("account", account)),
     createFigure("Container", createLink("item", item.container_id) || "None"), createFigure("Checked out", describeLease(session, epoch)),
-  ] : [createFigure("Stack", "No longer exists", "bad"), createFigure("Last owner", createLink("account", account))];
+  ] : [createDeletedStackFigure(latest?.history?.records?.[0]), createFigure("Last owner", createLink("account", account))];
   return [
     createRow(...figures), ...(item?.attributes ? [createSection("Attributes", createElement("div", { class: "detail" }, formatBytes(item.attributes)))] : []),
     ...(latest?.history?.records ?? []).map(describeDeletion), history.section, provenance.section,

@@ -7,6 +7,7 @@ import { containsCredential, formatClock, formatError } from "./format.js";
 import { renderAccount, renderItem } from "./holdings.js";
 import { renderBook, renderBookHistory } from "./market.js";
 import { renderTransaction } from "./records.js";
+import { switchScrollPosition } from "./scroll.js";
 import { renderSupply } from "./supply.js";
 
 /** @typedef {(parameters: string[], options: Record<string, string>) => Promise<Node[]>} Render */
@@ -64,14 +65,16 @@ function updateStatusLines() {
 /** Fills content once, or until the next visit. A failure leaves the last data. @param {Element} content @param {() => Promise<Node[]>} render @param {boolean} isLive */
 async function updateContent(content, render, isLive) {
   const ownVisit = visit;
+  let hasData = false;
   do {
     try {
       const nodes = await render();
       isLive ? patchChildren(content, nodes) : content.replaceChildren(...nodes);
+      hasData = true;
       Object.assign(ownVisit, { readTime: Date.now(), readClusterTime: getClusterTime(), error: "" });
     } catch (error) {
       ownVisit.error = formatError(error);
-      if (!ownVisit.readTime) {
+      if (!hasData) {
         content.replaceChildren();
       }
     }
@@ -120,6 +123,7 @@ function decodeParameter(text) {
 /** @param {string} signInError */
 function showView(signInError = "") {
   cancelViewRequests();
+  switchScrollPosition();
   visit = { readTime: 0, readClusterTime: 0, isLive: false, error: "" };
   main.replaceChildren(...(signInError ? [createElement("p", { class: "bad" }, signInError)] : []));
   updateStatusLines();

@@ -10,6 +10,7 @@ import { createTable } from "./tables.js";
 
 // The first two are the most that a read returns.
 const maxDepth = 100, maxCandleCount = 240, maxMarketCount = 200;
+const maxMarket = 2000000000n;
 const minuteMs = 60000, minChartMinuteCount = 15;
 
 /** @param {string} label @param {string} className @param {Message[]} levels @param {(price: string) => number} getX @returns {import("./chart.js").Line} */
@@ -71,7 +72,7 @@ function createFeeTable(fees) {
 
 /** @param {string[]} parameters */
 function parseBook([commodity, market = ""]) {
-  return { commodity: parseID("Commodity", commodity, 32), market: /^0*$/.test(market) ? undefined : parseID("Market", market, 32) };
+  return { commodity: parseID("Commodity", commodity, 32), market: /^0*$/.test(market) ? undefined : parseID("Market", market, 32, maxMarket) };
 }
 
 /** Returns no table for a commodity that only the global market trades. @param {string} commodity */

@@ -11,7 +11,7 @@ import { createLongTable, createTable } from "./tables.js";
 /** @typedef {{startTimes: number[], stepMs: number, endMs: number, options: Record<string, string>, kinds: string[]}} Selection
  *   kinds lists the plotted kinds, whose indexes are their colors in every chart. */
 
-const minuteMs = 60000, colorCount = 8, maxAuditAttemptCount = 4, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
+const minuteMs = 60000, styledColorCount = 8, maxAuditAttemptCount = 4, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
 
 /** Intervals start at multiples of stepMs, so every viewer asks for those that the node has cached. @type {Record<string, {label: string, stepMs: number, count: number}>} */
 const ranges = {
@@ -51,13 +51,24 @@ function createSupplyLink(label, options) {
   return createElement("a", { href: formatFragment("supply", options) }, label);
 }
 
+const generatedColors = new CSSStyleSheet();
+document.adoptedStyleSheets.push(generatedColors);
+
+/** Returns the class of the color with index. Beyond those of style.css, hues follow each other by the golden angle. @param {number} index */
+function getColorClass(index) {
+  for (let count = generatedColors.cssRules.length; styledColorCount + count <= index; count++) {
+    generatedColors.insertRule(`.color${styledColorCount + count} { color: hsl(${(count * 137.508) % 360} 65% ${count % 2 ? 82 : 48}%); }`);
+  }
+  return `color${index}`;
+}
+
 /** Stacks each kind's mints above the axis and its burns below. @param {string} title @param {Change[]} changes @param {Selection} selection */
 function createSupplyChart(title, changes, { startTimes, stepMs, options, kinds }) {
   // An import would flatten every other bar.
   const plotted = changes.filter(({ kind }) => kind !== importKind || options.kind);
   const plottedKinds = [...new Set(plotted.map(({ kind }) => kind))].sort();
   kinds.push(...plottedKinds.filter((kind) => !kinds.includes(kind)));
-  const getClassName = (/** @type {string} */ kind) => `color${kinds.indexOf(kind) % colorCount}`;
+  const getClassName = (/** @type {string} */ kind) => getColorClass(kinds.indexOf(kind));
   const /** @type {Map<string, number>} */ heights = new Map();
   const bars = sumChanges(plotted, ({ startMs, kind }) => `${startMs} ${kind}`).sort((left, right) => left.kind.localeCompare(right.kind))
     .flatMap(({ startMs, kind, minted, burned }) => [minted, -burned].filter((amount) => amount !== 0n).map((amount) => {
