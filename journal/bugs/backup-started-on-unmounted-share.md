@@ -9,6 +9,9 @@
 **Fix.** The command sends the location's absolute path with `RetainLogs`, and each node records it in its data directory. A command that finds no backup at its path asks the nodes, before it creates anything.
 It exits if one knows the path, or if half of them are silent. The operator overrides that by creating `catalog`.
 
+A mount point in which this bug has left a backup passes for the location. A running command therefore also waits if the directory lacks its newest base and has no later one.
+A command that starts there cannot tell, so the upgrade notes ask the operator to empty it.
+
 | Option | Why not |
 |---|---|
 | The operator always creates a marker | Every documented first start would fail |
@@ -18,4 +21,4 @@ It exits if one knows the path, or if half of them are silent. The operator over
 
 **Cost.** A second machine that uses the same path for another disk needs that directory once. The first start at a path is not protected, nor is a path that only an earlier release has used.
 
-**Test.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`. `TestEachLocationHasItsOwnReaderID` now creates `catalog` for its second backup at one path.
+**Tests.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`, `TestRunningCommandDoesNotContinueAnOlderBackupInItsMountPoint`. `TestEachLocationHasItsOwnReaderID` now creates `catalog` for its second backup at one path.

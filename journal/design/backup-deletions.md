@@ -57,7 +57,7 @@ A hold is deleted only by the operator.
 - A store that reports a full disk with another error gets no early deletion. The backup then stops advancing until the operator frees space.
 - A base whose writer died between its manifest and the next catalog is lost if the store is full, and hides that manifest from both reads and listings. That looks exactly like a base that was killed earlier.
 - A listing that omits a hold, but has a later manifest, releases the held parts.
-- A mount point that itself holds a backup of the cluster counts as another volume, on which the command continues.
+- A command that starts on a mount point with an older backup of the cluster continues that one. Only a running command knows that it is older.
 
 **Tests.** `TestRetainedTimesSurviveFalseAnswers` runs seeded periods of 404s, empty and truncated listings, truncated reads, stalls, outages, a full location, changed `--retain` and kills.
 `TestNoRemainingBytesMeanNoPlaceholderUnderRandomFaults` does the like for the fetch. Concurrent steps make a seed's run vary.

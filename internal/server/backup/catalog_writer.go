@@ -54,6 +54,8 @@ type catalogWriter struct {
 	// onUnload ends the work that is based on the catalog.
 	onUnload func()
 	checks   partChecks
+	// isDirectory is true if the location may be a share.
+	isDirectory bool
 
 	role    writerRole
 	catalog *catalog
@@ -94,6 +96,9 @@ func (w *catalogWriter) load(ctx context.Context, mayYield bool) error {
 	loaded, err := w.newReadRepository(ctx).loadCatalog(w.cluster)
 	if err != nil {
 		return err
+	}
+	if w.isDirectory && loaded.isOlderVolume(w.catalog) {
+		return errOlderVolume
 	}
 	if last := w.catalog.getLast(); loaded.getLast().isBefore(last) {
 		logDamage(w.logger, newMissingObjectError(last.getIncrementName()))

@@ -76,6 +76,7 @@ func newFollower(options FollowOptions, cluster source, identity ClusterIdentity
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	steps := &stepRunner{FollowOptions: options, source: cluster, results: make(chan stepResult, stepKindCount), hasGarbage: true}
 	steps.writer = newCatalogWriter(store, identity, options.Logger, steps.stopSteps)
+	steps.writer.isDirectory = options.Location != "" && !archive.IsBucketURL(options.Location)
 	return &follower{FollowOptions: options, source: cluster, writer: steps.writer, steps: steps}
 }
 

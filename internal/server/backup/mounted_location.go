@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
@@ -18,6 +20,18 @@ import (
 type mountedLocation struct {
 	archive.Store
 	path string
+}
+
+// errOlderVolume is an outage. The mount point of a share may have a backup of its own.
+var errOlderVolume = errors.New("the directory has an older backup than this command has stored there: mount its share; to continue that backup instead, restart the command")
+
+// isOlderVolume reports whether c lacks the newest verified base of previous, and has nothing later that could have replaced it.
+func (c *catalog) isOlderVolume(previous *catalog) bool {
+	index := findLastIndex(previous.Bases, record.isVerified)
+	if index < 0 || c.findRecord(previous.Bases[index].BaseID) != nil {
+		return false
+	}
+	return !slices.ContainsFunc(c.Bases, func(other record) bool { return other.EndTime > previous.Bases[index].EndTime })
 }
 
 // openLocation returns the store of an existing continuous backup.

@@ -106,3 +106,22 @@ func TestRestoreWaitsForAnUnmountedLocation(t *testing.T) {
 		s.requireNoError(errors.Join(os.Remove(location), os.Rename(location+"-detached", location), <-results))
 	})
 }
+
+// An earlier release, or a first start without the share, has left a backup in the mount point.
+func TestRunningCommandDoesNotContinueAnOlderBackupInItsMountPoint(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.options.Location = "/mnt/backup"
+		s.requireNoError(s.runCommand(settleTime).stop())
+		expected, mountPoint := s.listNames(""), s.swapContents(map[string][]byte{})
+		running := s.runCommand(2*checkInterval + incrementInterval/2)
+		share := s.swapContents(mountPoint)
+		time.Sleep(3 * checkInterval)
+		if actual := s.listNames(""); !slices.Equal(actual, expected) || s.getMetricAge() < 3*checkInterval {
+			s.Errorf("the mount point has %d objects and the metric is %v old, expected %d and that it stops", len(actual), s.getMetricAge(), len(expected))
+		}
+		s.swapContents(share)
+		time.Sleep(settleTime)
+		s.stopAndRestore(running)
+		s.assertOneChain()
+	})
+}
