@@ -11,4 +11,4 @@ Clearing the runs at a restore was not built: the state is replicated, and a lat
 
 **Cost.** The three commands open each shard's rows once more. A cluster whose archive is really lost still cannot replace the archived run of a closed log.
 
-**Test.** `TestBackupThatRefersToAnArchivedIndexNeedsTheArchive`.
+**Test.** `TestBackupThatRefersToAnArchivedIndexNeedsTheArchive`. The tester's script was rerun with one change: it creates the file that confirms a redundant archive.
