@@ -1,0 +1,86 @@
+# Open bugs
+
+The state of every known bug that is not fixed. The IDs are those under which the bugs were reported. Tests are named after `TestKnownIssue` or `TestLimit`, and are expected to fail.
+"Not attempted" means that no fix has been tried since 57a4dd7e.
+
+## Reproduced on real processes
+
+| ID | Bug | State | Test |
+|---|---|---|---|
+| | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
+| O18 | A new catalog blocks a courier's delivery, and the courier loses the collateral | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md) | `CatalogBlocksTheDeliveryOfAContract` |
+| C7 | Small deposits and reads take nodes to 7 times the memory limit | [Not attempted](bugs/small-requests-exceed-memory-limit.md) | `SmallRequestsLoadAccountsBeyondTheMemoryLimit` |
+| C8 | Small books take nodes to 3.5 times the limit | [Not attempted](bugs/small-books-exceed-memory-limit.md) | `SmallBooksStayResidentBeyondTheMemoryLimit` |
+| H25 | One batch of lease commands stops a shard for up to a minute | [Not attempted](bugs/lease-commands-stall-shard.md) | `LeaseCommandsOfOneEntryVisitUnboundedItems` |
+| H30 | A busy seller delays other makers' settlements | [Not attempted](bugs/busy-seller-delays-settlements.md) | `BusySellerDelaysTheSettlementOfAnotherMaker` |
+| H31 | A flooded account holds off its freeze | [Not attempted](bugs/busy-account-delays-freeze.md) | `BusyAccountTimesOutItsFreeze` |
+| O21 | One late renewal makes dead sessions last 30 s | [Not attempted](bugs/one-late-renewal-delays-expiry.md) | `OneLateRenewalDelaysTheExpiryOfAnotherSession` |
+
+## What remains of fixed bugs
+
+| ID | Remainder | Record |
+|---|---|---|
+| L18 | Requests that an earlier release executed twice stay so | [Index repair](design/index-repair.md) |
+| L23 | A replica that had lost a segment before the upgrade only warns, until it starts with `--archive` | [Lost segment](bugs/lost-segment-after-leaving-the-archive.md) |
+| L36 | The first `backup --follow` at a path cannot tell that its share is unmounted. No test | [Unmounted share](bugs/backup-started-on-unmounted-share.md) |
+| W33 | A node of 1093685 ignores `credential_id` for a caller without an SDK. That binary cannot change | [Ignored filter](bugs/credential-filter-was-ignored.md) |
+| H26 | A node of 57a4dd7e still cannot receive over 64 MiB of credentials | [Large credentials](bugs/large-credentials-in-one-frame.md) |
+| H27 | Below 64 MiB of free space, an operator must still free some | [Full disks](bugs/full-disks-kept-archived-history.md) |
+| O29 | `status` names nodes that advertise one address, but their backups fail until the flags are corrected. No test | [Shared address](bugs/shared-advertised-address.md) |
+
+## Known from the project's own records
+
+K1, K28, K87, K88 and K89 are fixed. K17 and K30 to K31 are narrower. The others were not attempted, and have yet to be fixed or shown to break no promise.
+
+### Lost data
+
+| ID | Bug | Test or record |
+|---|---|---|
+| K2 to K5 | Old disks of all of a shard's former voters can run an obsolete history, whose actions are lost. With a wrong clock or disks from before cluster version 5 it can win | [Old disks](bugs/old-disks-of-former-voters.md) |
+| K6, K7 | `confirm-disk` on an old disk, or a disk that ignores `fsync`, loses actions, and a shard that then resends as many messages hides it | [Unsent message](bugs/acknowledgement-of-an-unsent-message.md) |
+| K8 | All replicas but one are damaged, and that one lags beyond every log | `OnlyIntactReplicaLagsBeyondEveryLog` |
+| K9 | A cut-off peer accepts the original of a copied directory | `PeerThatHasNotHeardOfTheCopyAcceptsTheOriginal` |
+| K10 | The directory of `init` and empty nodes form a second cluster | [Formation](design/formation.md) |
+| K11 to K16 | A continuous backup can get a gap or end early, bases share parts, and deferred history depends on the location | `LastNodeRefusesItsLogToARestartedBackup`; [backup](../docs/backup.md) |
+| K17 | An archived index whose catalog is lost is not rebuilt. Other damage is | `RunWithoutItsCatalogIsNotRebuilt` |
+| K18 | After a failed sync without direct I/O, a mapped page can be trusted | [Clean pages](bugs/failed-sync-left-clean-pages.md) |
+| K19 | `export --resume` misses damage that leaves valid records | [Resume](bugs/export-resume-erased-added-text.md) |
+
+### Wrong answers
+
+| ID | Bug | Test or record |
+|---|---|---|
+| K20 | The later of two racing contract steps gets the code of its own account | `LateContractStepGetsTheCodeOfItsOwnAccount` |
+| K21 to K23 | A leader with damaged memory answers until it is outvoted, and some damage is never noticed | [Guarantees](../docs/guarantees.md) |
+| K24 | Pages with one `version` can differ in `checked_out` | `VersionOfAPageIgnoresLeases` |
+| K25 | A frozen actor's transaction commits if it changes only other accounts | `FrozenActorNamesTransactionOfOtherAccounts` |
+| K26 | Wrong clocks that agree at a start of all nodes are taken as exact | [Time interval](design/time-interval.md) |
+| K27 | One request ID can have two results, with and without a session | [Security](../docs/security.md) |
+| K29 | `TOLERATES` can be wrong with cut links | [Cut links](design/tolerance-with-cut-links.md) |
+| K30, K31 | A correction defers what it cannot price, refunds no gift or broker fee, and does not trace faulty money onward | [Correction rules](design/correction-rules.md) |
+| K32 | `inspect descendants` stops at a book, and its quantities can exceed the item's | [History](../docs/history.md) |
+| K33 to K38 | Pages are of different instants; small errors of `unconfirmed_shards`, codes, SDK times, feed positions and `verify` | [Guarantees](../docs/guarantees.md) |
+
+### Security
+
+| ID | Bug | Test or record |
+|---|---|---|
+| K39 | An instance can use up a service's predictable request ID | `InstanceUsesUpRequestIDWithActionOfSameType` |
+| K40 | Stalled handshakes limit a node to 512 new connections a second | `ConnectionThatStallsAfterItsFirstMessageDelaysTheNext` |
+| K41 | One caller takes its credential's session slots | `OneCallerTakesItsCredentialsSessionSlots` |
+| K42 | The instance credential of `init` has no limits | `InitialInstanceCredentialHasNoLimits` |
+| K43 to K48 | Cut-off nodes accept a revoked token for the status; a quota counts admissions; old keys get the new ones during a rotation; a data directory gives control; shared location ranges; a restore can lack late revocations | [Security](../docs/security.md) |
+
+### Memory, waits and unexplained failures
+
+K49 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md) has those that users meet, with their tests. The failures that were never explained are in [lost failures](bugs/lost-failures.md) and [leads](bugs/leads.md).
+
+## Leads that nobody has followed
+
+- A new cluster waits for `--dead-node-timeout` if the target of its topology group's first move dies, while the status says that enough nodes are up. Seen once.
+- While leaders of 57a4dd7e remain, an audit can still miss a merge. By reading.
+- In one overload with a kill, 1,855 of 1.15 million calls ended unknown. By reading, one saturated key blocks a connection's deferred requests.
+- Restored nodes with 69 MB of credentials used 2 GiB under a limit of 512 MiB. Seen once.
+- `audit` does not retry when its node dies. A stop waits its whole 6 s for a replica that cannot save a checkpoint. Both by reading.
+- Not tried: a power loss with the store's deferred syncs, and two results of one request ID across a merge.
+- Of the simulator: it does not check the sites' rule, which only the topology's own simulation does.
