@@ -29,6 +29,11 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [A session's end is reported only once every shard enforces it](design/session-fences.md)
 - [Every shard enforces a credential's revocation](design/revocations-in-shards.md)
 - [A cluster forms with all its voters](design/formation.md)
+- [What a deletion of a backup, and the end of a fetch, must prove](design/backup-deletions.md)
+- [Corrections fail closed](design/correction-rules.md)
+- [Every deletion and replacement of history checks its own condition](design/deletion-conditions.md)
+- [Finding and rebuilding an incomplete archived index](design/index-repair.md)
+- [Sending a large topology](design/topology-in-parts.md)
 
 ### The network path
 
@@ -197,16 +202,15 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged segment replaced the only good copy in the archive](bugs/archive-object-overwritten.md)
 - [A search by time read the archive page by page](bugs/archive-search.md)
 - [Reads of several shards never succeeded over slow links](bugs/attempts-over-slow-links.md)
-- [An address that led to another cluster ended a session](bugs/stale-address-ends-session.md)
-- [Edited terms delivered a job early](bugs/edited-contract-terms.md)
-- [A cached test result hid a broken server](bugs/cached-process-tests.md)
 - [An audit failed across a merge and a split](bugs/audit-across-a-merge-and-a-split.md)
 - [Audits waited for the whole backlog of another credential](bugs/audit-queue-without-shares.md)
 - [A damaged log record on the leader stopped the continuous backup](bugs/backup-and-damaged-log.md)
 - [One isolated node stopped every backup](bugs/backup-and-isolated-node.md)
 - [A backup during a move had no rows](bugs/backup-during-a-move.md)
 - [A backup lacked the child of a split that the topology group had not recorded](bugs/backup-during-unrecorded-split.md)
+- [A continuous backup exited if it started while its S3 server restarted](bugs/backup-exited-during-store-restart.md)
 - [A backup has a credential that was created after its cut](bugs/backup-has-a-later-credential.md)
+- [A backup that needed no archive referred to archived indexes](bugs/backup-hid-its-archived-indexes.md)
 - [During a bucket outage the backup reconnected late to a restarted node](bugs/backup-lost-nodes-during-a-store-outage.md)
 - [A backup lacked a revocation that preceded its cut](bugs/backup-missed-a-revocation.md)
 - [A leader's hung read ended a backup, and blocked the next ones](bugs/backup-of-a-hung-leader.md)
@@ -215,20 +219,27 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A backup of nodes of an earlier release claimed to be verified](bugs/backup-of-old-nodes.md)
 - [A backup took its credentials from a stale node](bugs/backup-of-stale-credentials.md)
 - [Two continuous backups with the same path released each other's log](bugs/backup-reader-id.md)
+- [A continuous backup that started on an unmounted share wrote to the disk below](bugs/backup-started-on-unmounted-share.md)
 - [A backup's stream outlived its credential and its client](bugs/backup-stream-lifetime.md)
+- [A store's false answers made the continuous backup delete intact objects](bugs/backup-trusted-absence.md)
 - [One shard without a leader stopped the backup of all](bugs/backup-with-leaderless-shard.md)
 - [A follower took no base once its configured nodes were gone](bugs/base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](bugs/blocked-payees.md)
+- [A flooded account delays its freeze (open)](bugs/busy-account-delays-freeze.md)
 - [A busy consumer's feed kept its grown timeout](bugs/busy-consumer-kept-grown-timeout.md)
+- [One busy seller delays other makers' settlements (open)](bugs/busy-seller-delays-settlements.md)
+- [A cached test result hid a broken server](bugs/cached-process-tests.md)
 - [The frame of calls changed without a new protocol version](bugs/call-frame-without-a-version.md)
 - [A failed read blocked an account for a whole outage](bugs/cancellable-reads.md)
 - [Cancelled gRPC calls leaked the response budget](bugs/cancelled-calls-leak-budget.md)
+- [A new catalog could block the delivery of a contract (partly open)](bugs/catalog-stranded-contracts.md)
 - [A catch-up on a nearly full link made calls wait for up to 36 s](bugs/catch-up-on-a-full-link.md)
 - [Review of the tests that changed after a3c38c8](bugs/changed-tests.md)
 - [The test of traffic across an upgrade always failed](bugs/checker-across-upgrades.md)
 - [The checker missed a commit after a service's closure](bugs/checker-closure-of-a-shared-id.md)
-- [The checker refused a valid rejection](bugs/checker-misplaced-arrival.md)
+- [The checker accepted code 431 for an operator](bugs/checker-excused-an-operators-rejection.md)
 - [The checker ignored lookups by transaction ID, and code 106 of a checkout](bugs/checker-lookups-by-id.md)
+- [The checker refused a valid rejection](bugs/checker-misplaced-arrival.md)
 - [The checker reported a resolved `open_session` as a lost action](bugs/checker-resolved-sessions.md)
 - [The checker applied `without_session` to an instance](bugs/checker-role-of-a-resolution.md)
 - [The checker could not read a history across a restore](bugs/checker-slices-at-a-restore.md)
@@ -236,19 +247,40 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The search for a location's cluster ID stopped a running backup](bugs/cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](bugs/cluster-created-twice.md)
 - [Manifests in cold storage stop the retention](bugs/cold-manifests-stop-retention.md)
+- [Three commands failed on a slow link or a restart](bugs/commands-on-a-slow-link.md)
 - [A refused conditional write discarded a base, or ended the follower](bugs/conditional-write-conflicts.md)
 - [Consecutive large reads time out if every link is slow (open)](bugs/consecutive-large-transfers.md)
 - [The console said that a book had never had an order](bugs/console-book-without-order.md)
 - [The console failed on a closure, or showed a wrong time for it](bugs/console-closure-without-time.md)
+- [Six faults of the console](bugs/console-filters-and-navigation.md)
 - [A console test depended on the benchmark's data](bugs/console-test-hidden-effect.md)
 - [The console's token outlived Sign out](bugs/console-token-after-sign-out.md)
 - [Wrong answers of the console and the status](bugs/console-wrong-answers.md)
+- [The group of a setgid directory could not read a continuous backup](bugs/continuous-backup-ignored-setgid.md)
 - [Contracts that could start but never complete](bugs/contract-step-limits.md)
 - [Where the documents of a3c38c8 contradicted each other](bugs/contradictions-in-the-docs.md)
 - [An increment stored during a read outage continued an ended chain](bugs/control-increment-continued-ended-chain.md)
+- [A copy of a directory took a failed probe for a stopped original](bugs/copy-evicted-original-after-failed-probe.md)
+- [A faulty ship that was sold with a module inside was burned without a refund](bugs/correction-burned-a-loaded-ship.md)
+- [A correction burned cargo for which a courier had forfeited the collateral](bugs/correction-burned-forfeited-cargo.md)
+- [`correction apply` cancelled an order that the operator had spared](bugs/correction-cancelled-a-spared-order.md)
+- [A correction could never finish for a large container, a retired input or over 2^63 units](bugs/correction-could-not-finish.md)
+- [A trade in which both parties paid was reversed gross](bugs/correction-ignored-a-counterpayment.md)
+- [A vendor's faulty payment was charged back, and the ship that it bought stayed burned](bugs/correction-kept-what-a-vendor-bought.md)
+- [The reversal of a fill minted its sale fee](bugs/correction-minted-a-sale-fee.md)
+- [A list of kinds with a space silently omitted faulty mints](bugs/correction-misread-kind-lists.md)
+- [A correction priced a ship like a unit of ore](bugs/correction-priced-a-ship-as-ore.md)
+- [A correction burned 999 of a job's 1,000 outputs, and restored nothing](bugs/correction-rounded-a-job-to-nothing.md)
+- [Two corrections charged back one vendor's payment twice](bugs/correction-tickets-shared-payment.md)
+- [Two corrections burned a buyer's clean units, and refunded one sale twice](bugs/correction-tickets-shared-units.md)
+- [Wider flags reversed the past of bartered units without the barter](bugs/correction-wider-flags-reversed-barter.md)
 - [The largest courier contracts of a3c38c8 could not be accepted](bugs/courier-contract-of-earlier-release.md)
 - [A courier offer committed although the escrow was outside the credential's scope](bugs/courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](bugs/courier-offer-size.md)
+- [A C# courier offer could have no deadline](bugs/courier-without-deadline.md)
+- [One DNS lookup could block the C++ SDK](bugs/cpp-lookup-blocked-dials.md)
+- [After a crash of all nodes in a merge, the merged accounts were unreachable](bugs/crash-in-merge-lost-the-route.md)
+- [A node of the previous release ignored `--credential-id`](bugs/credential-filter-was-ignored.md)
 - [Expired credentials filled the table](bugs/credential-table-full.md)
 - [One credential took all of a leader's slots](bugs/credential-took-all-leader-slots.md)
 - [One credential took all session slots of a shard](bugs/credential-took-all-session-slots.md)
@@ -270,6 +302,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A disk without a free byte blocked the recovery from a power loss](bugs/disk-without-a-free-byte.md)
 - [`node drain` ended when the node that it polled died](bugs/drain-and-a-dead-node.md)
 - [A drain without a target, and a wrong rack](bugs/drain-and-wrong-rack.md)
+- [A drain gave replicas to a slow node](bugs/drain-chose-a-slow-node.md)
 - [Without a leader, the backup did not read a drained node's entries](bugs/drained-node-of-a-leaderless-shard.md)
 - [A service's retry of an instance's draw committed twice](bugs/draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](bugs/draws-under-overload.md)
@@ -279,15 +312,22 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An early image kept the log of its second history](bugs/early-image-kept-its-log.md)
 - [Early images of two nodes let the first lead alone](bugs/early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](bugs/early-replies.md)
+- [The documented upgrade from the first three releases ended at cluster version 4](bugs/early-upgrade-ended-at-version-4.md)
+- [Edited terms delivered a job early](bugs/edited-contract-terms.md)
 - [A follower reported success for an empty location](bugs/emptied-backup-location.md)
 - [Payables of 0 stopped settlement](bugs/empty-payables.md)
 - [An empty replica hid the log of a removed one](bugs/empty-replica-hid-a-removed-log.md)
+- [The C++ and C# SDKs waited half as long as documented](bugs/engine-sdks-halved-timeouts.md)
+- [The C++ and C# SDKs kept a silent connection while their other node was down](bugs/engine-sdks-kept-silent-connection.md)
+- [The C++ and C# SDKs never left a slow link](bugs/engine-sdks-stayed-on-slow-link.md)
 - [A scope that allowed contracts also allowed the checkout of their escrow](bugs/escrow-in-scope.md)
+- [The Go examples failed after the documented catalog](bugs/examples-failed-with-example-catalog.md)
 - [An exchange near the item limit could be offered, but not accepted](bugs/exchange-item-limit.md)
 - [One stack served two requests of an exchange](bugs/exchange-repeated-stack.md)
 - [An exchange took what was inside a requested stack](bugs/exchange-takes-cargo.md)
 - [Queries ran on after their deadline](bugs/expired-queries.md)
 - [An expired token opened a stream while the cluster's time was unknown](bugs/expired-token-after-restart.md)
+- [The directory of an export ignored the umask](bugs/export-directory-ignored-umask.md)
 - [A resumed export erased a truncated archive](bugs/export-erased-a-truncated-archive.md)
 - [A resumed export erased a file that was no export](bugs/export-erased-an-archive.md)
 - [A refused export did not name the cut of a restore](bugs/export-refusal-omitted-the-cut.md)
@@ -299,25 +339,35 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A resumed export refused a large file whose JSON had spaces](bugs/export-resume-refused-white-space.md)
 - [Resuming an export](bugs/export-resume.md)
 - [A resumed export truncated a large archive](bugs/export-truncated-a-large-archive.md)
+- [A node went on after a failed fsync in a split, a merge or a backup](bugs/failed-fsync-in-resharding-was-skipped.md)
 - [A failed fsync of `topology` or `lineages` was only logged](bugs/failed-fsync-of-node-files.md)
-- [The log replayed a frame whose sync had failed](bugs/failed-sync-left-clean-pages.md)
 - [A replica gave up its vote at the first bad byte](bugs/failed-machines.md)
 - [One failed manifest left a bucket no space for later bases](bugs/failed-manifest-filled-a-bucket.md)
 - [A damaged replica released the entries that the only intact one needed](bugs/failed-replica-released-its-log.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](bugs/failed-storage-syncs.md)
+- [The log replayed a frame whose sync had failed](bugs/failed-sync-left-clean-pages.md)
+- [The status did not say why a merge kept failing](bugs/failing-merge-named-no-cause.md)
+- [A failover dialed the silent node under its other name](bugs/failover-redialed-silent-node.md)
 - [An undecided settlement hid a fee from `list_orders` after an upgrade](bugs/fee-behind-an-undecided-settlement.md)
 - [`list_orders` omitted the first fee of an earlier release's schedule](bugs/fee-books-after-upgrade.md)
 - [With many shards, `list_orders` failed for minutes after an upgrade](bugs/fee-books-of-many-shards.md)
 - [`list_orders` omitted a fee recipient's payable](bugs/fee-recipients-payable.md)
 - [After the upgrade, a retry of `set_book_fees` got code 105](bugs/fee-schedule-fingerprint.md)
+- [The feed lost or doubled effects across a split and a merge](bugs/feed-across-a-split-and-a-merge.md)
 - [A feed stalled silently after its nodes were replaced](bugs/feed-after-node-replacement.md)
 - [A feed behind a load balancer failed after one lost connection](bugs/feed-behind-load-balancer.md)
+- [The feed cancelled a batch that was still arriving](bugs/feed-cancelled-arriving-batch.md)
 - [The feed spent its retries on unreachable addresses](bugs/feed-connect-timeout.md)
 - [The SDK's feed kept its grown timeout](bugs/feed-kept-grown-timeout.md)
 - [The feed could not pass records that compress well](bugs/feed-of-compressible-records.md)
 - [The SDK's feed repeated a failure for ever, and knew only leaders](bugs/feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](bugs/feed-timeouts.md)
+- [A restored node said that it had its old history, and had only placeholders](bugs/fetch-ended-with-placeholders-left.md)
+- [The fetch of old history filled every disk of a restored cluster](bugs/fetch-filled-the-disks.md)
 - [Files that a command reported as written](bugs/files-after-power-loss.md)
+- [A node gave a final refusal from its stale cluster version](bugs/final-refusal-from-stale-version.md)
+- [A rotation's finish succeeded while nodes were cut off](bugs/finish-ignored-silent-nodes.md)
+- [`authority rotate --finish` claimed a rotation that had not begun](bugs/finish-without-rotation.md)
 - [The first node refused changes after a join through another node](bugs/first-node-missed-a-join.md)
 - [A machine that did not open at the first start after an upgrade cost its vote](bugs/first-open-after-upgrade.md)
 - [Tickets and imports of the first release](bugs/first-release-tickets-and-imports.md)
@@ -325,24 +375,31 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A truncated first upload ended a continuous backup](bugs/first-write-truncated-in-transit.md)
 - [A continuous backup joined two logs](bugs/follower-after-file-copy.md)
 - [Another cluster's cache replaced the topology](bugs/foreign-topology-cache.md)
+- [A join token that the cluster had forgotten admitted nodes](bugs/forgotten-join-token.md)
 - [A frame that was lost as a partition healed made a call wait 5 s](bugs/frames-lost-at-heal.md)
 - [freeze gave up after 30 s](bugs/freeze-command-timeout.md)
 - [Small differences between the ledger and its documents](bugs/frozen-actor.md)
 - [A frozen gRPC client kept the response budget of its credential](bugs/frozen-grpc-client.md)
 - [Frozen clients kept the response budget, and a slow one was disconnected](bugs/frozen-json-client-and-slow-readers.md)
 - [A full disk with the longest log](bugs/full-disk-with-the-longest-log.md)
+- [Full disks kept the history that the archive had](bugs/full-disks-kept-archived-history.md)
 - [Full send buffers hid the progress of HTTP and gRPC readers](bugs/full-send-buffers-hid-slow-readers.md)
 - [A repeat of a future-dated request ID blocked its shard](bugs/future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](bugs/handoff-to-lost-shard.md)
+- [A history's branches decide a fork](bugs/history-branches.md)
 - [A host name was unusable while its first node was cut off](bugs/host-name-with-refusing-address.md)
 - [Only the first IP address of a host name was tried](bugs/host-name-with-unreachable-address.md)
 - [Unreachable IPv6 addresses delayed IPv4 beyond the timeout](bugs/host-name-with-unreachable-ipv6.md)
 - [A hung archive directory was never reported](bugs/hung-archive.md)
+- [One hung credential_process stopped the archive and the backup](bugs/hung-credential-process.md)
 - [A hung disk stopped revocations, the status and the controller](bugs/hung-disk-stopped-the-agent.md)
+- [A query of a hung share kept a node from stopping](bugs/hung-share-blocked-a-stop.md)
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](bugs/idempotency-key-paths.md)
 - [An idle early image advanced the topology's version](bugs/idle-image-advanced-the-topology.md)
 - [Three wrong answers of import](bugs/import-errors.md)
 - [An increment that was lost during a base made that base useless](bugs/increment-lost-during-a-base.md)
+- [A merge during the fetch of an index stopped the node](bugs/index-fetch-of-a-closed-log.md)
+- [An archived index was replaced by one without its postings](bugs/index-replaced-without-its-postings.md)
 - [A restored shard's first snapshot waited 2 s](bugs/initial-snapshot-was-postponed.md)
 - [The input of paused gRPC streams had no bound](bugs/input-of-paused-streams.md)
 - [`inspect account --limit` did not bound wallets and orders](bugs/inspect-limit.md)
@@ -350,6 +407,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Join tokens of an early image hid real changes](bugs/join-tokens-of-an-image-hid-changes.md)
 - [An instance's closure answered a service's call](bugs/joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](bugs/keepalive-to-old-nodes.md)
+- [A Kubernetes rollout could stop a pod while another was down](bugs/kubernetes-rollout-ignored-down-pod.md)
+- [Over 64 MiB of credentials stopped a cluster, and blocked its restore](bugs/large-credentials-in-one-frame.md)
+- [A large import line that the catalog rejected could not be corrected](bugs/large-import-line-rejected-by-catalog.md)
 - [Large moves had no memory budget](bugs/large-move-budget.md)
 - [A credential's only large move starved](bugs/large-move-starved.md)
 - [Large moves through several nodes exceed the memory limit](bugs/large-moves-exceed-memory-limit.md)
@@ -364,9 +424,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leadership kept returning to a slow disk](bugs/leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](bugs/leads.md)
 - [A learner's image keeps the second history](bugs/learner-image-keeps-second-history.md)
+- [One batch of lease commands stops a shard (open)](bugs/lease-commands-stall-shard.md)
 - [Pages with one version showed a state that never existed](bugs/lease-version.md)
+- [A failed write of `lineages` silenced a node for ever](bugs/lineage-write-error.md)
 - [An object that was listed but unreadable stopped the backup and the restore](bugs/listed-but-unreadable-object.md)
+- [C++ and C# listings hid a checkout between two pages](bugs/listing-hid-checkout.md)
 - [A location without a readable object looks like an outage for ever (open)](bugs/location-without-a-readable-object.md)
+- [A locked-out credential counted as valid](bugs/locked-out-credential-counted.md)
 - [A logged repeat stopped a node without its archive](bugs/logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](bugs/logged-repeats-stall-a-shard.md)
 - [Repeats of archived requests delayed new actions](bugs/lookups-behind-a-slow-archive.md)
@@ -374,8 +438,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A lossy link was no longer bypassed](bugs/lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](bugs/lossy-node.md)
 - [A lossy rack with half of the nodes kept its leaders and clients](bugs/lossy-rack.md)
+- [Three failures whose logs were lost](bugs/lost-failures.md)
+- [A lost segment went unnoticed after a cluster had left its archive](bugs/lost-segment-after-leaving-the-archive.md)
 - [A mint quota of 2^53 or more was inexact](bugs/mint-quota-rounding.md)
 - [A mint quota allowed twice its amount in a minute](bugs/mint-quota-window.md)
+- [A node that missed a rotation's finish never found peers at new addresses](bugs/missed-finish-stranded-node.md)
 - [A shard that missed a split never fenced the new shard](bugs/missed-split.md)
 - [A missing history directory stopped the node](bugs/missing-history-directory.md)
 - [A missing history file passed the scrub and stopped the node](bugs/missing-history-file.md)
@@ -391,14 +458,21 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two operators revoked each other](bugs/no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](bugs/object-store-timeouts.md)
 - [Zero-padded flags were octal](bugs/octal-flags.md)
+- [An old disk after a promotion lost acknowledged actions](bugs/old-disk-after-promotion.md)
+- [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
 - [One start of the previous release destroyed upgraded replicas](bugs/old-release-destroyed-upgraded-replicas.md)
+- [One late renewal delays the expiry of other sessions (open)](bugs/one-late-renewal-delays-expiry.md)
+- [One node's monotonic clock moved the time of all nodes](bugs/one-monotonic-clock-moved-all-nodes.md)
 - [Large reads failed behind a one-way firewall rule](bugs/one-way-firewall.md)
 - [The only intact replica could not catch up](bugs/only-intact-replica-lagged.md)
 - [Opening a replica needed the archive](bugs/open-needs-archive.md)
 - [An open without a usable archive stopped the node, or never ended](bugs/open-without-a-usable-archive.md)
 - [A rebooted original whose network was late stopped its copy](bugs/original-with-a-late-network.md)
 - [A move that waited for a lost shard held a healthy shard's move budget](bugs/outage-held-move-budget.md)
+- [A node was ready while its outgoing voter lacked most of its log](bugs/outgoing-voter-was-ready.md)
+- [A page skipped the segments that were copied back](bugs/page-skipped-fetched-segments.md)
 - [A page of history skipped records during an outage of the archive](bugs/page-skipped-records-in-an-outage.md)
+- [A restart of the time servers accepted a step of the clocks](bugs/partial-restart-accepted-a-clock-step.md)
 - [`status` called a partly sealed cluster sealed](bugs/partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](bugs/participant-of-lost-book.md)
 - [A partitioned drained node ended the chain after 3 s](bugs/partitioned-drained-node-left-a-gap.md)
@@ -415,6 +489,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The provenance named the wrong seller, and one merge twice](bugs/provenance-of-delivered-stacks.md)
 - [A provenance linked every input once for each output](bugs/provenance-of-many-outputs.md)
 - [A provenance page had 28 MB instead of about 1 MiB](bugs/provenance-page-unbounded.md)
+- [A proxy's answers were taken for the store's](bugs/proxy-pages-taken-for-the-store.md)
 - [A continuous backup could prune the location of another cluster](bugs/prune-of-another-cluster.md)
 - [A follower deleted the parts of another's base](bugs/prune-of-running-base.md)
 - [Queries of a slow archive delayed those of local history](bugs/queries-behind-a-slow-archive.md)
@@ -425,9 +500,6 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A mint in a queued large move left the quota's window early](bugs/queued-move-doubles-quota.md)
 - [A wrong rack could not be corrected after a restart of the first node](bugs/rack-correction-was-blocked.md)
 - [The loss of a rack during a move](bugs/rack-loss-during-move.md)
-- [An old disk after a promotion lost acknowledged actions](bugs/old-disk-after-promotion.md)
-- [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
-- [A history's branches decide a fork](bugs/history-branches.md)
 - [One reader blocked the large queries of other credentials](bugs/reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](bugs/reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](bugs/reads-without-the-time.md)
@@ -435,6 +507,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [After a reboot, a superseded original stopped its copy](bugs/rebooted-original-evicted-its-copy.md)
 - [A rebuild after a split filled the disk](bugs/rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](bugs/rebuild-fills-disk.md)
+- [A rebuilt leader refused all random request IDs in an outage](bugs/rebuilt-leader-refused-random-ids.md)
 - [The feed refused a record's position at an earlier restore's cut](bugs/record-at-an-earlier-cut.md)
 - [A node that had recovered from packet loss stayed isolated](bugs/recovered-node-stays-isolated.md)
 - [Objects that the store refuses to return prevent a new base](bugs/refused-objects-prevent-new-base.md)
@@ -444,31 +517,40 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A repair discarded the log that a lagging member needed](bugs/repair-discarded-log.md)
 - [A repeated `open_session` omitted an unconfirmed shard](bugs/repeat-omitted-an-unconfirmed-shard.md)
 - [One credential's session calls refused the repeated calls of all others](bugs/repeated-session-calls-and-the-total.md)
+- [A restore hung on a damaged object of deferred history](bugs/replay-hung-on-damaged-deferred-file.md)
 - [A program that followed the SDK's manual looped on code 105](bugs/request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](bugs/request-input-budget.md)
 - [History queries delayed actions on nodes with an archive](bugs/request-lookups-behind-history-queries.md)
 - [Resolve returned an instance's result to a service](bugs/resolve-of-a-shared-id.md)
+- [A response that began during the dial of another node was aborted](bugs/response-began-during-dial.md)
 - [A plain restart counted as a reboot](bugs/restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](bugs/restart-forgot-revocation.md)
 - [A restarted leader passed no reader to new nodes](bugs/restarted-leader-passed-no-reader.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](bugs/restore-and-expired-orders.md)
 - [One failed read of the archive ended a restore](bugs/restore-archive-retry.md)
+- [After a restore, no credential_id of the history could be resolved](bugs/restore-changed-credential-ids.md)
 - [A restore dropped stored entries after a catch-up during an outage](bugs/restore-dropped-waiting-entries.md)
 - [A restore could not use an intact base](bugs/restore-from-intact-base.md)
 - [One failed listing ended a restore](bugs/restore-listing-retry.md)
 - [The commands that `restore` printed lacked the archive](bugs/restore-omits-archive-flags.md)
 - [A restore of a continuous backup printed too late a cut](bugs/restore-printed-the-backup-machines-time.md)
+- [A restore took an unmounted share for a lost increment](bugs/restore-took-unmounted-share-for-damage.md)
+- [A restore called an intact increment missing](bugs/restore-trusted-one-listing.md)
 - [A restore issued the credentials of a later time, and dropped a second service credential](bugs/restored-credentials.md)
 - [A node that was killed during a restore exited at every start](bugs/restored-node-killed-during-its-copy.md)
 - [A restored node exited when it had lost a replica's directory](bugs/restored-replica-without-backup.md)
 - [A restored shard acknowledged actions while one replica had its state](bugs/restored-shard-committed-with-one-state.md)
 - [A committed move was taken for a refused one](bugs/result-matched-move-refusal.md)
 - [A full location never freed itself](bugs/retention-at-a-full-location.md)
+- [The retention deleted bases that had been repaired](bugs/retention-deleted-repaired-bases.md)
 - [A failed write deleted the last intact base](bugs/retention-left-one-base.md)
 - [A leader with all its segments logged a retry that stopped its followers](bugs/retry-logged-by-a-leader-with-all-segments.md)
+- [A waiting `meridian merge` planned a cancelled merge again](bugs/retry-repeated-a-cancelled-merge.md)
 - [`credential revoke` returned before a node had the revocation](bugs/revocation-returned-early.md)
 - [revoke-session reported an unknown outcome for a location without sessions](bugs/revocation-without-session.md)
+- [A revoked join token got the root keys from a node that was cut off](bugs/revoked-join-token-got-keys.md)
 - [A revoked token sent a new request on an open call](bugs/revoked-open-request.md)
+- [A rotation's finish stopped a continuous backup](bugs/rotation-stopped-backup.md)
 - [The SDK kept a dead connection, or none](bugs/sdk-dead-connection.md)
 - [A delayed OpenSession revoked its own instance](bugs/sdk-delayed-open-session.md)
 - [Rejected after code 100, or after an instance's closure](bugs/sdk-false-rejection.md)
@@ -477,19 +559,22 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Close returned before all handlers had run](bugs/sdk-handlers-after-close.md)
 - [Rejected for a session that had opened](bugs/sdk-open-session-rejected.md)
 - [The SDK replaced an ID that the caller had set](bugs/sdk-replaced-request-id.md)
+- [The SDKs took code 100 on a retry for a rejection](bugs/sdk-retry-rejected-by-another-node.md)
 - [Retries for an unavailable shard starved the others](bugs/sdk-retry-starvation.md)
 - [A client with short deadlines stayed on a paused node](bugs/sdk-silent-node.md)
+- [The SDK's tests depended on the machine's speed](bugs/sdk-tests-depended-on-speed.md)
 - [Two timeouts of the SDK that let no call finish](bugs/sdk-timeouts.md)
 - [A seal returned while actions were undecided](bugs/seal-with-undecided-actions.md)
 - [A sealed continuous backup of a3c38c8 was restored without the warning](bugs/sealed-continuous-backup-without-warning.md)
 - [A leader read an archived record again on its apply queue](bugs/second-read-of-an-archived-request.md)
 - [With an open session, a slow large response never arrived](bugs/session-aborted-large-response.md)
-- [A response that began during the dial of another node was aborted](bugs/response-began-during-dial.md)
 - [Sessions expired early, and their timeout had no maximum](bugs/session-timeouts.md)
 - [`status --wait` succeeded with a dead replica](bugs/settled-with-a-dead-replica.md)
+- [Nodes that advertised one address got no warning](bugs/shared-advertised-address.md)
 - [Clients that offer both HTTP versions shared one inner connection](bugs/shared-proxy-connection.md)
 - [An instance could use up a service's request ID](bugs/shared-request-ids.md)
 - [Draws on one shared stack collapsed if they had an item precondition](bugs/shared-stack-collapse.md)
+- [Calls with short timeouts never left a paused node](bugs/short-calls-stayed-on-silent-node.md)
 - [A short read of the archive is not damage (refuted)](bugs/short-read-of-the-archive.md)
 - [A stopping node gave no reason to feeds and framed connections](bugs/shutdown-reason.md)
 - [The console called an unused link used](bugs/sign-in-link-called-used.md)
@@ -504,20 +589,29 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Slow JSON readers hold their credential's response budget (open)](bugs/slow-readers-hold-response-budget.md)
 - [Large moves to a slow shard fail other moves](bugs/slow-shard-holds-move-queue.md)
 - [The SDK left a healthy node during a slow upload](bugs/slow-upload.md)
+- [Small books are hardly evicted (open)](bugs/small-books-exceed-memory-limit.md)
+- [Small deposits or reads take nodes far above the memory limit (open)](bugs/small-requests-exceed-memory-limit.md)
 - [Duplicate chunks kept a snapshot from finishing on a slow link](bugs/snapshot-on-a-slow-link.md)
 - [split retried a dead node](bugs/split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](bugs/split-records-page-size.md)
+- [`SplitShard` waited for ever if its child was merged first](bugs/split-waited-for-a-merged-child.md)
+- [A benchmark read the stages of only some nodes](bugs/stages-of-unlisted-nodes.md)
+- [An address that led to another cluster ended a session](bugs/stale-address-ends-session.md)
 - [Old clock samples counted as fresh](bugs/stale-clock-samples.md)
 - [A node with an old topology never fetched a new one](bugs/stale-topology-never-fetched.md)
 - [A restore did not skip a base whose part stalled](bugs/stalled-base-part.md)
 - [Two stalled replicas blocked the rebuild of a shard](bugs/stalled-rebuilds.md)
 - [One undecided action blocked all players of a replaced session](bugs/stalled-revocation.md)
+- [A late call replaced the checkpoint of a state export](bugs/state-export-replaced-by-a-late-call.md)
+- [Concurrent state exports blocked each other](bugs/state-exports-blocked-each-other.md)
 - [`status` blamed the disk for a missing backup or `--archive`](bugs/status-blamed-the-disk.md)
+- [`status --wait` succeeded while a node was stopping](bugs/status-ignored-stopping-node.md)
 - [A rack name with invalid UTF-8 broke the status](bugs/status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](bugs/stop-and-drain-on-a-full-disk.md)
 - [A store outage uses up the wait for a silent node](bugs/store-outage-uses-gap-timeout.md)
+- [A committed open with notifications was reported as Rejected](bugs/subscribed-open-rejected.md)
 - [A peer ignored a superseded lineage if it knew the later one](bugs/superseded-lineage-not-recorded.md)
-- [A peer answered a copy before it had saved its lineage](bugs/unsaved-lineage.md)
+- [A suspended node kept its share of a mint quota](bugs/suspended-node-kept-its-quota-share.md)
 - [A node whose disk had recovered got no replica](bugs/sync-latency-of-an-idle-node.md)
 - [Another cluster took a backup's location over during a partial outage](bugs/takeover-during-partial-outage.md)
 - [A ticket paid once in each letter case](bugs/ticket-letter-case.md)
@@ -545,11 +639,16 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Feeds hold large records outside every budget](bugs/unread-feeds-hold-large-records.md)
 - [Unread unary gRPC responses had no bound](bugs/unread-unary-responses.md)
 - [One unreadable base left no space for later bases](bugs/unreadable-base-filled-the-location.md)
+- [One unreadable table stopped its node, and every later start](bugs/unreadable-file-stopped-every-start.md)
 - [Unreadable increments after `--until` delay a restore](bugs/unreadable-increments-delay-restore.md)
 - [Unreadable manifests after `--until` delay a restore](bugs/unreadable-manifests-delay-restore.md)
 - [Unreadable manifests delay a backup's start](bugs/unreadable-manifests-delay-start.md)
+- [A peer answered a copy before it had saved its lineage](bugs/unsaved-lineage.md)
 - [A client that had pinged once got empty batches that it had not asked for](bugs/unsolicited-empty-batches.md)
 - [`--until` refused a stored backlog after the loss of the first shard](bugs/until-lost-with-first-leader.md)
+- [No error named UTF-16 without a byte order mark](bugs/utf16-without-byte-order-mark.md)
+- [Two features of version 6 applied before the switch](bugs/version-6-settings-before-switch.md)
 - [The version step of a large topology exceeded a frame](bugs/version-step-exceeded-a-frame.md)
+- [A change of the replicas made a shard depend on one site](bugs/voter-sets-that-depend-on-a-site.md)
 - [A feed that waited for a permit never raised its timeout](bugs/waiting-feed-never-raised-its-timeout.md)
-- [Three failures whose logs were lost](bugs/lost-failures.md)
+- [A workload's numbers were misread](bugs/workload-numbers-misread.md)
