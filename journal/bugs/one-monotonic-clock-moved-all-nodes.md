@@ -18,7 +18,8 @@ And a node that saw a peer's monotonic clock gain always concluded that it had b
 | Its own time was confirmed in the last 2.5 s | Ignores the peer, and polls the next server |
 | Neither | Is uncertain between the two. Only a confirmation from 5 s later ends that, since no sample from before the fault counts by then |
 
-When a peer's monotonic clock gains, the node still discards its samples. It discards its time only if its own system clock shows the suspend.
+When a peer's monotonic clock gains, the node still discards its samples. It discards its time only if its own system clock agrees with that peer.
+At first any system clock that was ahead sufficed. Another tester (a model) saw jumps spread while a step of the clocks was pending (`TestJumpOfOneMonotonicClockMovesNoDisputedTime`).
 
 The first script still failed after that, once: the resumed node got a new shard's leadership within half a second, and used its own stale time. So a node now also asks Linux, whose `CLOCK_BOOTTIME` counts a suspend.
 That is a system call, so a reading makes it only if the system clock has moved against the monotonic one. The length is added to the time, which also spares the operator after a suspend of all machines.

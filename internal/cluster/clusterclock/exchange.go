@@ -75,8 +75,8 @@ func (c *Clock) discardMeasurements(received *message, now time.Duration) {
 	e, systemOrigin := &c.estimate, c.measureSystemOrigin()
 	clear(c.peers)
 	c.medianTime = distantPast
-	isSenderAhead := received.ClusterTime-int64(now) > systemOrigin.high+int64(maxUncertainty)
-	if !e.hasOrigin || e.getDistance(systemOrigin) > maxMonotonicLag && !isSenderAhead {
+	isSenderSupported := time.Duration(received.ClusterTime-int64(now)-systemOrigin.high).Abs() <= maxUncertainty
+	if !e.hasOrigin || e.getDistance(systemOrigin) > maxMonotonicLag && isSenderSupported {
 		*e = newEstimate(e.getBounds().low)
 	} else {
 		e.confirmTime, e.median.time = distantPast, distantPast

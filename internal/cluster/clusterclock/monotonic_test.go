@@ -70,6 +70,22 @@ func TestJumpOfOneMonotonicClockMovesNoOtherNode(t *testing.T) {
 	}
 }
 
+func TestJumpOfOneMonotonicClockMovesNoDisputedTime(t *testing.T) {
+	for _, faultyIndex := range []int{0, 3} {
+		for seed := range uint64(20) {
+			c, suspendedTimes := newTestCluster(t, seed, 4), make([]*time.Duration, 4)
+			for index := range suspendedTimes {
+				suspendedTimes[index] = c.startNode(index)
+			}
+			c.RunFor(3 * time.Second)
+			c.jumpClocks(4, time.Hour)
+			c.RunFor(c.DrawDuration(SampleLifetime, 2*SampleLifetime))
+			*suspendedTimes[faultyIndex], c.clocks[faultyIndex] = -time.Minute, nil
+			c.runBounded(3*SampleLifetime, testError)
+		}
+	}
+}
+
 func TestNodeWhoseClocksBothStoodStillStopsTrustingThemAtItsNextPoll(t *testing.T) {
 	for seed := range uint64(20) {
 		c := newTestCluster(t, seed, 4)
