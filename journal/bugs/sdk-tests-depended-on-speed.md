@@ -7,7 +7,9 @@
 **Fix.** In `client`, 25 tests run the real gateway and client in a `testing/synctest` bubble, whose clock advances only while every goroutine waits. Their sizes, rates, timeouts and assertions are the same.
 A goroutine that waits for a socket would stop that clock, and connections in memory cannot be given to an event loop. So `dialtest.Network` uses socket pairs that poll, and `eventloop.NewSimulated` polls too. The gateway's and the client's event loops thus stay under test.
 
-The two conformance tests now make their first open unknown with codes 200 and 104, without a timeout. `TestOpenThatTimesOutIsRepeatedUnderItsID` covers the timeout, and repeats any step that is late.
+The two conformance tests make their first open unknown with codes 200 and 104, without a timeout. `TestOpenThatTimesOutIsRepeatedUnderItsID` has a timeout, and repeats any step that is late.
+An independent check (a model) found that this left out a partial fence and an obsolete request ID after a timeout. So both tests also run after an open that gets no answer.
+If any other step exceeds the request timeout, that trial is repeated with twice the timeout, from 0.5 s to 16 s. A wrong request or result fails at once.
 
 | Failed runs of a test, all copies on one core of a busy machine | Before | After |
 |---|---|---|

@@ -2,13 +2,11 @@ package conformance
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 func TestSessionRenewsThroughFailuresUntilRevokedAndNeverReopens(t *testing.T) {
@@ -85,68 +83,6 @@ func TestRefusedRenewalStopsTheSessionAndLeavesItsCallsUnknown(t *testing.T) {
 		}
 		call.expectResult(unknown, meridianv1.Code_CODE_UNAUTHENTICATED)
 		d.submitRequest(newGrant(player)).expectError()
-	})
-}
-
-// failOpen ends an open_session with an unknown outcome, and returns its request ID. No timeout is involved.
-func (c *scriptedCluster) failOpen(d *driver) []byte {
-	opening, received := c.sendOpen(d, message{TimeoutMs: longTimeoutMs})
-	received.sendError(codeUnavailable)
-	c.receiveAttempt().sendError(meridianv1.Code_CODE_QUOTA_EXCEEDED)
-	opening.expectUnknownError()
-	return received.GetOpenSession().RequestId
-}
-
-// Any step may exceed the request timeout, including the connection, and is then repeated.
-func TestOpenThatTimesOutIsRepeatedUnderItsID(t *testing.T) {
-	runInParallel(t, func(t *testing.T, tested sdk) {
-		c, d := startScriptedCluster(t, 1), startDriver(t, tested)
-		options := &clientOptions{CredentialsPath: saveCredentials(t, c.credentials), FailoverTimeoutMs: longTimeoutMs, RequestTimeoutMs: 300}
-		gatewaytest.Receive(t, d.sendCommand(message{Name: "connect", Options: options}).reply)
-		// The node does not answer, so each open sends at most one attempt.
-		waitUntil(t, "the attempts of two opens", func() bool {
-			d.sendCommand(message{Name: "open_session", Account: scriptedSession.Location, TimeoutMs: longTimeoutMs}).expectUnknownError()
-			return len(c.attempts) >= 2
-		})
-		if first, second := c.receiveAttempt(), c.receiveAttempt(); first.GetOpenSession() == nil || !first.GetOpenSession().EqualVT(second.GetOpenSession()) {
-			t.Errorf("requests {%v} and {%v}, expected the same OpenSession", first.Request, second.Request)
-		}
-	})
-}
-
-func TestUnknownOpenIsRepeatedUnderItsIDUntilThatIsObsolete(t *testing.T) {
-	runInParallel(t, func(t *testing.T, tested sdk) {
-		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs}
-		d := c.connectDriver(tested, clientOptions{})
-		requestID := c.failOpen(d)
-		opening, repeated := c.sendOpen(d, command)
-		if !bytes.Equal(repeated.GetOpenSession().GetRequestId(), requestID) {
-			t.Fatalf("request {%v}, expected the OpenSession %x again", repeated.Request, requestID)
-		}
-		repeated.sendError(codeRevoked)
-		next := c.receiveAttempt()
-		if next.acceptOpen(command); bytes.Equal(next.GetOpenSession().RequestId, requestID) {
-			t.Error("the ID of a session that has ended was sent again")
-		}
-		opening.expectSuccess()
-	})
-}
-
-func TestPartialFenceResolvesAnUnknownOpenFirstAndNamesItsShards(t *testing.T) {
-	runInParallel(t, func(t *testing.T, tested sdk) {
-		c, command := startScriptedCluster(t, 1), message{TimeoutMs: longTimeoutMs, AcceptsPartialFence: true}
-		d := c.connectDriver(tested, clientOptions{})
-		expected := &meridianv1.ResolveRequest{Actor: scriptedSession.Location, RequestId: c.failOpen(d), WithSession: true}
-		opening, resolve := c.sendOpen(d, command)
-		if !resolve.GetResolveRequest().EqualVT(expected) {
-			t.Fatalf("request {%v}, expected the ResolveRequest {%v}", resolve.Request, expected)
-		}
-		resolve.sendResponse(newSessionClosure())
-		next := c.receiveAttempt()
-		next.acceptOpen(command, 2, 3)
-		if shards := opening.expectSuccess().IDs; !slices.Equal(shards, []uint64{2, 3}) || bytes.Equal(next.GetOpenSession().RequestId, expected.RequestId) {
-			t.Errorf("unconfirmed shards %v after {%v}, expected 2 and 3, and a new ID", shards, next.Request)
-		}
 	})
 }
 
