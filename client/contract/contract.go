@@ -41,8 +41,6 @@ type Contract[T Terms] struct {
 	// Contents lists the items directly in Item.
 	Contents []*meridianv1.Item
 	Terms    T
-	// itemTypes has the catalog's rules, for a job whose outputs may exceed max_stack.
-	itemTypes []*meridianv1.ItemTypeRule
 }
 
 type storedTerms[T Terms] struct {
@@ -75,11 +73,6 @@ func Read[T Terms](ctx context.Context, ledger *client.Client, escrow Escrow, co
 	}
 	if !isValid {
 		return nil, fmt.Errorf("%w: item %d is no %s contract of account %d", ErrNotFound, contractID, open.Terms.getKind(), escrow.Account)
-	}
-	if job, isJob := any(open.Terms).(Job); isJob && slices.ContainsFunc(job.Outputs, func(output client.Stack) bool { return output.Quantity > 1 }) {
-		// After an error, as in a cluster whose version has no catalogs, the outputs stay whole.
-		status, _ := ledger.GetCatalog(ctx)
-		open.itemTypes = status.GetCatalog().GetItemTypes()
 	}
 	// If the contents change after the first read, the next step is rejected.
 	for page, err := range ledger.ListItems(ctx, escrow.Account, client.ItemFilter{ContainerID: &contractID}) {

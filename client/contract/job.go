@@ -34,34 +34,14 @@ func NewJobStart(owner client.Party, escrow Escrow, craft client.Craft, finishTi
 }
 
 // NewJobDelivery mints the outputs for the owner and returns the tools, whoever the actor is. It is rejected with
-// code 406 before the finish time. It splits the outputs to the max_stack of the catalog that Read has seen.
+// code 406 before the finish time.
 func NewJobDelivery(actor client.Party, open *Contract[Job]) *client.Transaction {
 	terms := open.getStoredTerms()
 	delivery := open.beginStep(actor, "delivery").RequireTime(terms.FinishTime, time.Time{})
-	for _, output := range splitOutputs(terms.Outputs, open.itemTypes, meridianv1.MaxOperationCount-len(open.Contents)-1) {
+	for _, output := range terms.Outputs {
 		delivery.MintItem(output, client.Destination{Account: terms.Owner})
 	}
 	return open.endContract(delivery, terms.Owner)
-}
-
-// splitOutputs returns stacks that rules allow, or outputs if those would be more than maxCount.
-func splitOutputs(outputs []client.Stack, rules []*meridianv1.ItemTypeRule, maxCount int) (stacks []client.Stack) {
-	for _, output := range outputs {
-		full := output
-		for _, rule := range rules {
-			if rule.Type <= output.Type && output.Type <= max(rule.Type, rule.LastType) && rule.MaxStack > 0 {
-				full.Quantity = rule.MaxStack
-			}
-		}
-		for ; output.Quantity > full.Quantity && len(stacks) < maxCount; output.Quantity -= full.Quantity {
-			stacks = append(stacks, full)
-		}
-		stacks = append(stacks, output)
-	}
-	if len(stacks) > maxCount {
-		return outputs
-	}
-	return stacks
 }
 
 // NewJobCancellation returns the tools, but not the inputs, to the owner. ownerEpoch is the owner's lease, or 0 for a service.

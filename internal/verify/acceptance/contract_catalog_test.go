@@ -33,17 +33,6 @@ func (s *scenario) startFinishedJob(owner player, quantity int64) (newDelivery f
 	}
 }
 
-func TestJobIsDeliveredAfterALowerMaxStack(t *testing.T) {
-	s := startCatalogScenario(t)
-	owner := s.createPlayer(0)
-	newDelivery := s.startFinishedJob(owner, 50)
-	s.publishRules(1, &meridianv1.ItemTypeRule{Type: s.commodity, MaxStack: 20})
-	if ids := s.commit(owner.session, newDelivery()).CreatedItemIds; len(ids) != 3 {
-		t.Errorf("the delivery created the items %v, expected 3 stacks", ids)
-	}
-	s.expectHoldings(owner.Party, 0, 50)
-}
-
 func TestKnownIssueCatalogBlocksTheDeliveryOfAContract(t *testing.T) {
 	s := startCatalogScenario(t)
 	// expectBlocked passes while the delivery gets code.
@@ -56,11 +45,11 @@ func TestKnownIssueCatalogBlocksTheDeliveryOfAContract(t *testing.T) {
 	}
 	issuer, courier, owner := s.createPlayer(100), s.createPlayer(100), s.createPlayer(0)
 	accepted := s.acceptShipment(courier, s.offerShipment(issuer, s.createEscrow(), time.Now().Add(time.Hour)))
-	newJobDelivery := s.startFinishedJob(owner, meridianv1.MaxOperationCount)
+	newJobDelivery := s.startFinishedJob(owner, 50)
 	s.publishRules(1)
 	expectBlocked(owner, newJobDelivery(), meridianv1.Code_CODE_UNDEFINED_TYPE, "a job whose output is no longer listed")
-	s.publishRules(2, &meridianv1.ItemTypeRule{Type: s.commodity, MaxStack: 1, Transferable: new(false)})
-	expectBlocked(owner, newJobDelivery(), meridianv1.Code_CODE_STACK_LIMIT_EXCEEDED, "a job whose output needs 1,000 stacks")
+	s.publishRules(2, &meridianv1.ItemTypeRule{Type: s.commodity, MaxStack: 20, Transferable: new(false)})
+	expectBlocked(owner, newJobDelivery(), meridianv1.Code_CODE_STACK_LIMIT_EXCEEDED, "a job whose output exceeds max_stack")
 	expectBlocked(courier, s.newDelivery(courier, accepted), meridianv1.Code_CODE_NOT_TRANSFERABLE, "a package whose goods have become bound")
 
 	// These are the documented remedies.
@@ -70,4 +59,5 @@ func TestKnownIssueCatalogBlocksTheDeliveryOfAContract(t *testing.T) {
 	s.expectHoldings(courier.Party, 110, 0)
 	s.publishRules(3, &meridianv1.ItemTypeRule{Type: s.commodity})
 	s.commit(owner.session, newJobDelivery())
+	s.expectHoldings(owner.Party, 0, 50)
 }

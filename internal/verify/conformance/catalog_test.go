@@ -8,12 +8,11 @@ import (
 	"github.com/dovetailforge/meridian/client"
 )
 
-const smallStackType, boundType, undefinedType = math.MaxUint32 - 2, math.MaxUint32 - 1, math.MaxUint32
+const boundType, undefinedType = math.MaxUint32 - 1, math.MaxUint32
 
 // testCatalog restricts only types that no other test uses.
 var testCatalog = &meridianv1.Catalog{Version: 1, ItemTypes: []*meridianv1.ItemTypeRule{
-	{Type: 1, LastType: smallStackType - 1, Container: true}, {Type: smallStackType, MaxStack: 20},
-	{Type: boundType, Transferable: new(false), MaxStack: 1},
+	{Type: 1, LastType: boundType - 1, Container: true}, {Type: boundType, Transferable: new(false), MaxStack: 1},
 }}
 
 func (c *realCluster) publishTestCatalog(t *testing.T) {

@@ -30,6 +30,31 @@ func TestContractOffersAgreeWithThoseOfTheGoSDK(t *testing.T) {
 	})
 }
 
+// Any other request, such as GetCatalog, would make the read wait for a shard that the contract does not need.
+func TestReadOfAJobNeedsOnlyItsEscrow(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const escrowAccount, terms = 3, `{"Kind":"job","Terms":{"Owner":7,"Outputs":[{"Type":1,"Quantity":50}]}}`
+		c, job := startScriptedCluster(t, 1), &meridianv1.Item{Id: 4, Type: contractType, Quantity: 1, Attributes: []byte(terms)}
+		steps := c.connectDriver(tested, clientOptions{}).sendCommand(message{Name: "build_contract_steps", Account: escrowAccount, IDs: []uint64{job.Id}})
+		waitUntil(t, "the job's steps", func() bool {
+			for _, received := range c.collectAttempts(0) {
+				queries, view := received.GetRead().GetAccounts(), &meridianv1.AccountView{Account: escrowAccount}
+				if len(queries) != 1 || queries[0].Account != escrowAccount {
+					t.Fatalf("request {%v}, expected only reads of account %d", received.Request, escrowAccount)
+				}
+				if len(queries[0].ItemIds) > 0 {
+					view.Items = []*meridianv1.Item{job}
+				}
+				received.sendResponse(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
+			}
+			return len(steps.reply) > 0
+		})
+		if steps.expectSuccess().Requests["delivery"] == nil {
+			t.Error("no delivery was built, expected that of the job")
+		}
+	})
+}
+
 // storedContracts has attributes that the Go SDK writes or refuses, with the number of steps that can be built for each.
 var storedContracts = map[string]int{
 	`{"Kind":"exchange","Terms":{"Issuer":7,"Currency":1,"Price":9223372036854775807,"Reward":3,"ExpireTime":"2031-02-28T23:59:59.1234567-05:30",` +
@@ -70,16 +95,6 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 	}
 	compareSteps("a missing item", 1, 0)
 	c.checkCourierWithoutDeadline(t, d, escrow)
-	// 20,000 units would need more operations than a transaction has.
-	for quantity, expectedCount := range map[int64]int{50: 4, 20_000: 2} {
-		craft := client.Craft{Outputs: []client.Stack{{Type: 1, Quantity: 50}, {Type: smallStackType, Quantity: quantity}}}
-		jobID := commit(contract.NewJobStart(c.newAccount(), contract.Escrow{Account: escrow.Account, ContractType: contractType}, craft, time.Time{}))[0]
-		compareSteps("a job with an output above max_stack", jobID, 2)
-		built := d.runCommand(message{Name: "build_contract_steps", Account: escrow.Account, IDs: []uint64{jobID}}).Requests
-		if count := len(decodeProto[meridianv1.Request](built["delivery"]).GetAction().GetTransaction().GetOperations()) - 1; count != expectedCount {
-			t.Errorf("the delivery of 50 and %d units mints %d stacks, expected %d", quantity, count, expectedCount)
-		}
-	}
 
 	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}
 	ids := commit(client.NewLoot(issuer, makeStack(1, 2, ""), makeStack(3, 4, "")).MintMoney(issuer.Account, 1, 2).MintMoney(taker.Account, 1, 3), nil)

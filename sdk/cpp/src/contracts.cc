@@ -110,50 +110,6 @@ v1::Item describe_item(std::uint64_t id, std::uint64_t version, std::uint64_t co
   return item;
 }
 
-// Returns stacks that the rules of open allow, or outputs if a delivery could not mint that many.
-std::vector<Stack> split_outputs(const std::vector<Stack>& outputs, const Contract& open) {
-  std::vector<Stack> stacks;
-  const auto count_operations = [&] { return stacks.size() + open.contents.size() + 1; };
-  for (Stack output : outputs) {
-    Stack full = output;
-    for (const v1::ItemTypeRule& rule : open.item_types) {
-      if (rule.type() <= output.type && output.type <= std::max(rule.type(), rule.last_type()) && rule.max_stack() > 0)
-        full.quantity = rule.max_stack();
-    }
-    for (; output.quantity > full.quantity && count_operations() < kMaxOperationCount; output.quantity -= full.quantity)
-      stacks.push_back(full);
-    stacks.push_back(output);
-  }
-  return count_operations() > kMaxOperationCount ? outputs : stacks;
-}
-
-bool may_exceed_max_stack(const Contract& open) {
-  const std::optional<Terms> terms = open.get_terms();
-  const Job* job = terms ? std::get_if<Job>(&*terms) : nullptr;
-  return job && std::ranges::any_of(job->outputs, [](const Stack& output) { return output.quantity > 1; });
-}
-
-// If the contents change after the read of open.item, the next step is rejected.
-SubmitStatus read_contents(Client& client, Contract open, const ContractHandler& handler) {
-  return list_items(client, open.escrow.account, {open.item.id()}, [open, handler](const Result& page, bool is_last) mutable {
-    if (!page.is_committed()) return handler(page, std::nullopt);
-    for (const v1::Item& item : page.response->read().accounts(0).items()) open.contents.push_back(item);
-    if (is_last) handler(page, std::move(open));
-  });
-}
-
-SubmitStatus read_rules_and_contents(Client& client, Contract open, const ContractHandler& handler) {
-  v1::Request request;
-  request.mutable_get_catalog();
-  return client.submit(std::move(request), [&client, open, handler](const Result& result) mutable {
-    // After an error, as in a cluster whose version has no catalogs, the outputs stay whole.
-    const auto& rules = result.response->catalog().catalog().item_types();
-    open.item_types.assign(rules.begin(), rules.end());
-    const SubmitStatus status = read_contents(client, std::move(open), handler);
-    if (status != SubmitStatus::kAccepted) handler(internal::make_refusal(status, result.make_retry()), std::nullopt);
-  });
-}
-
 }  // namespace
 
 SubmitStatus read_contract(Client& client, Escrow escrow, std::uint64_t contract_id, ContractHandler handler) {
@@ -165,8 +121,13 @@ SubmitStatus read_contract(Client& client, Escrow escrow, std::uint64_t contract
     if (!result.is_committed() || result.response->read().accounts(0).items().empty()) return handler(result, std::nullopt);
     Contract open{escrow, result.response->read().accounts(0).items(0)};
     if (open.item.type() != escrow.contract_type || !open.get_terms()) return handler(result, std::nullopt);
+    // If the contents change after the first read, the next step is rejected.
     const SubmitStatus status =
-        may_exceed_max_stack(open) ? read_rules_and_contents(client, open, handler) : read_contents(client, open, handler);
+        list_items(client, escrow.account, {open.item.id()}, [open, handler](const Result& page, bool is_last) mutable {
+          if (!page.is_committed()) return handler(page, std::nullopt);
+          for (const v1::Item& item : page.response->read().accounts(0).items()) open.contents.push_back(item);
+          if (is_last) handler(page, std::move(open));
+        });
     if (status != SubmitStatus::kAccepted) handler(internal::make_refusal(status, result.make_retry()), std::nullopt);
   });
 }
@@ -312,7 +273,7 @@ Expected<Transaction> make_job_delivery(Party actor, const Contract& open) {
   return build_step<Job>(open, [&](const Job& terms) {
     Transaction delivery = begin_step(actor, open, "job_delivery");
     delivery.require_time(terms.finish_time, {});
-    for (const Stack& output : split_outputs(terms.outputs, open)) delivery.mint_item(output, {terms.owner});
+    for (const Stack& output : terms.outputs) delivery.mint_item(output, {terms.owner});
     return end_contract(delivery, open, open.contents, terms.owner);
   });
 }

@@ -87,9 +87,6 @@ namespace Meridian
         /// <summary>The items directly in <see cref="Item"/>.</summary>
         public IReadOnlyList<V1.Item> Contents { get; }
 
-        /// <summary>The catalog's rules, for a job whose outputs may exceed MaxStack.</summary>
-        internal List<V1.ItemTypeRule> ItemTypes { get; } = new();
-
         /// <summary>Returns a new <see cref="Exchange"/>, <see cref="Courier"/> or <see cref="Job"/>. Every step follows the terms that the item stores.</summary>
         public ContractTerms GetTerms() => Internal.TermsFormat.Decode(Item.Attributes) ?? throw new InvalidOperationException($"item {Item.Id} stores no contract");
     }

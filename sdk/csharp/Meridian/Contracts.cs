@@ -29,14 +29,7 @@ namespace Meridian
             // If the contents change after the first read, the next step is rejected.
             var contents = new List<V1.Item>();
             await client.ListItemsAsync(new() { Account = escrow.Account, ContainerId = contractId }, page => contents.AddRange(page.Items));
-            var open = new Contract(escrow, item, contents);
-            if (open.GetTerms() is Job job && job.Outputs.Exists(output => output.Quantity > 1))
-            {
-                // After an error, as in a cluster whose version has no catalogs, the outputs stay whole.
-                Result lookup = await client.CallAsync(new V1.Request { GetCatalog = new() });
-                if (lookup.Response.Catalog?.Catalog is { } catalog) open.ItemTypes.AddRange(catalog.ItemTypes);
-            }
-            return open;
+            return new Contract(escrow, item, contents);
         }
 
         /// <summary>Puts the goods and the reward in escrow.</summary>
@@ -157,15 +150,12 @@ namespace Meridian
             return start.AddGoods(owner.Account, tools, start.MintContract(escrow, TermsFormat.Encode(terms)));
         }
 
-        /// <summary>
-        /// Mints the outputs for the owner and returns the tools. It is rejected with code 406 before the finish time.
-        /// It splits the outputs to the MaxStack of the catalog that <see cref="ReadContractAsync"/> has seen.
-        /// </summary>
+        /// <summary>Mints the outputs for the owner and returns the tools. It is rejected with code 406 before the finish time.</summary>
         public static Transaction MakeJobDelivery(Party actor, Contract open)
         {
             Job terms = GetTerms<Job>(open);
             Transaction delivery = BeginStep(actor, open, "job_delivery").RequireTime(terms.FinishTime, null);
-            foreach (ItemStack output in SplitOutputs(terms.Outputs, open)) delivery.MintItem(output, new(terms.Owner));
+            foreach (ItemStack output in terms.Outputs) delivery.MintItem(output, new(terms.Owner));
             return delivery.EndContract(open, open.Contents, terms.Owner);
         }
 
@@ -210,20 +200,6 @@ namespace Meridian
         {
             V1.Item? package = open.Contents.FirstOrDefault(item => item.Version == 1 && item.Type == terms.PackageType);
             return (package, open.Contents.Where(item => item != package).ToList());
-        }
-
-        // Returns stacks that the rules of open allow, or outputs if a delivery could not mint that many.
-        private static List<ItemStack> SplitOutputs(List<ItemStack> outputs, Contract open)
-        {
-            (var stacks, int maxCount) = (new List<ItemStack>(), MaxOperationCount - open.Contents.Count - 1);
-            foreach (ItemStack output in outputs)
-            {
-                V1.ItemTypeRule? rule = open.ItemTypes.Find(listed => listed.Type <= output.Type && output.Type <= Math.Max(listed.Type, listed.LastType));
-                (long quantity, long maxStack) = (output.Quantity, rule?.MaxStack > 0 ? rule.MaxStack : long.MaxValue);
-                for (; quantity > maxStack && stacks.Count < maxCount; quantity -= maxStack) stacks.Add(new(output.Type, maxStack, output.Attributes));
-                stacks.Add(new(output.Type, quantity, output.Attributes));
-            }
-            return stacks.Count > maxCount ? outputs : stacks;
         }
 
         private static int CountPayments(params long[] amounts) => amounts.Count(amount => amount != 0);

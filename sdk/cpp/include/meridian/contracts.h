@@ -64,8 +64,6 @@ struct Contract {
   v1::Item item{};
   // The items directly in item.
   std::vector<v1::Item> contents{};
-  // The catalog's rules, for a job whose outputs may exceed max_stack.
-  std::vector<v1::ItemTypeRule> item_types{};
 
   // Returns no value unless item stores a contract.
   std::optional<Terms> get_terms() const;
@@ -103,8 +101,7 @@ Expected<Transaction> make_courier_cancellation(Party actor, const Contract& ope
 // Burns the inputs and the fee of craft, and puts tools, such as a blueprint, in escrow until the job ends.
 Expected<Transaction> make_job_start(Party owner, Escrow escrow, const Craft& craft, TimeBound finish_time,
                                      const std::vector<v1::Item>& tools = {});
-// Mints the outputs for the owner and returns the tools. It is rejected with code 406 before the finish time. It splits the
-// outputs to the max_stack of the catalog that read_contract has seen.
+// Mints the outputs for the owner and returns the tools. It is rejected with code 406 before the finish time.
 Expected<Transaction> make_job_delivery(Party actor, const Contract& open);
 // Returns the tools, but not the inputs. owner_epoch is the owner's lease, or 0 for a service.
 Expected<Transaction> make_job_cancellation(std::uint64_t owner_epoch, const Contract& open);
