@@ -44,8 +44,8 @@ func TestSlowOrOverloadedShardCausesNoFailover(t *testing.T) {
 		d := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: 1000})
 		calls, attempts := d.submitTick(newGrants(player, 2)...), c.receiveAttempts(2)
 		attempts[1].sendResponse(newLongRefusal(codeOverloaded))
-		// Three pings take a timeout, and a node may report unreachable shards for three of those.
-		waitUntil(t, "11 pings", func() bool { return c.nodes[0].pingCount.Load() >= 11 })
+		// Three pings take a timeout, and a node may report unreachable shards for six of those.
+		waitUntil(t, "21 pings", func() bool { return c.nodes[0].pingCount.Load() >= 21 })
 		attempts[0].sendSuccess()
 		if count := calls[0].expectCommit().attemptCount; count != 1 || d.getAddress() != c.nodes[0].address {
 			t.Errorf("%d attempts, and now on node %s, expected 1 on the first node", count, d.getAddress())
