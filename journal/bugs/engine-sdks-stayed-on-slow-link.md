@@ -8,6 +8,6 @@
 
 **Fix.** As in Go, a frame counts from 64 KiB, only one transfer may delay the change of node, and the renewal link closes at the next renewal. In the tester's script, no read then timed out.
 
-**Cost.** These SDKs now share [the restart of consecutive large transfers](consecutive-large-transfers.md) if every link is slow.
+**Cost.** These SDKs now share [the restart of consecutive large transfers](consecutive-large-transfers.md) if every link is slow. It also exposed [a second restart](engine-sdks-moved-during-large-transfer.md), which is fixed.
 
 **Tests.** The conformance tests `TestSmallPartialFrameDoesNotPreventNodeChange` and `TestSecondLargeResponseDoesNotPreventNodeChange` failed for C++ and C#. Their nodes refuse connections until the partial frame is written, which orders the events.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -81,6 +82,30 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 	}
 }
 
+func TestLargeTransferPostponesAMoveUnlessTheNodeStops(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		for _, isStopping := range []bool{false, true} {
+			c := startScriptedCluster(t, 2)
+			d := c.connectToSeed(tested, clientOptions{RequestTimeoutMs: longTimeoutMs})
+			call := d.queueLargeRequest(1 << 20)
+			d.runCommand(message{Name: "flush"})
+			pending := c.receiveAttempt()
+			if isStopping {
+				sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+				d.waitUntilOn(c.nodes[1])
+			} else {
+				c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
+				// No event shows that the client stays. A slow machine can only hide a move.
+				time.Sleep(time.Second)
+				c.commitOn(d, c.nodes[0])
+			}
+			pending.sendSuccess()
+			call.expectCommit()
+			d.waitUntilOn(c.nodes[1])
+		}
+	})
+}
+
 func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*scriptedNode){
@@ -90,7 +115,7 @@ func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInParallel(t, func(t *testing.T, tested sdk) {
 				c := startScriptedCluster(t, 2)
-				// The connection's longest life, of ten timeouts, exceeds that of the test.
+				// The connection's longest life, of 20 timeouts, exceeds that of the test.
 				d := c.connectToSeed(tested, clientOptions{FailoverTimeoutMs: 4000})
 				call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
 				sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})

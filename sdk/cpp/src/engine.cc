@@ -104,8 +104,9 @@ void Engine::handle_partial_frame(Connection& source, std::size_t received_bytes
 
 // A saturated link always has a transfer in progress, so only one may delay the change to another node. If it stalls, the failure
 // detector replaces the link.
-bool Engine::should_keep_home_link() {
-  if (has_transfer_ended_ && home_.has_other_nodes()) return false;
+bool Engine::should_keep_home_link() { return (!has_transfer_ended_ || !home_.has_other_nodes()) && has_large_transfer(); }
+
+bool Engine::has_large_transfer() {
   return partial_frame_bytes_ >= kMinLargeFrameBytes || std::ranges::any_of(table_.get_calls(), [](const Call& call) {
            return call.state == CallState::kSent && !call.leader && call.result.encoded_request.size() >= kLargeBatchBytes;
          });

@@ -50,6 +50,7 @@ class Engine final : HomeLink::Listener {
   void handle_link_change() override;
   void retire_connection(std::unique_ptr<Connection> previous) override;
   bool take_renewal_link(std::unique_ptr<Connection>& dialed) override;
+  bool has_large_transfer() override;
   void handle_dial_error(const ConnectionError& error) override;
 
   // Returns whether a failed renewal moves only the renewals.

@@ -31,8 +31,11 @@ HomeLink::HomeLink(EventLoop& loop, const Options& options, Listener& listener)
                 if (dialed && !listener_.take_renewal_link(dialed)) replace_connection(std::move(dialed));
               }),
       relocator_(loop, book_, probe_, [this](std::unique_ptr<Connection> dialed) {
+        // A large transfer could outlast the former connection, and would then start again.
+        if (!connection_->node.is_stopping && listener_.has_large_transfer()) return false;
         listener_.retire_connection(std::move(connection_));
         replace_connection(std::move(dialed));
+        return true;
       }) {
   start_dialing(book_.list_all());
 }

@@ -19,6 +19,8 @@ class HomeLink {
     virtual void retire_connection(std::unique_ptr<Connection> previous) = 0;
     // A connection that try_next_node has dialed replaces the home link, unless this takes it.
     virtual bool take_renewal_link(std::unique_ptr<Connection>& dialed) = 0;
+    // Returns whether a large request or response is under way on the connection.
+    virtual bool has_large_transfer() = 0;
     // A round of dials failed while there was no connection. Another follows.
     virtual void handle_dial_error(const ConnectionError& error) = 0;
 

@@ -69,7 +69,7 @@ bool Relocator::is_better(const NodeState& next) const {
 }
 
 void Relocator::finish_dialing(std::unique_ptr<Connection> dialed) {
-  if (dialed && is_better(dialed->node)) return callback_(std::move(dialed));
+  if (dialed && is_better(dialed->node) && callback_(std::move(dialed))) return;
   schedule_move(add_jitter(retry_delay_), home_->node.is_stopping ? retry_delay_ : std::min(2 * retry_delay_, kReturnDelay));
 }
 

@@ -9,8 +9,8 @@ namespace meridian::internal {
 // failover.
 class Relocator {
  public:
-  // Gets the connection that should become the home link.
-  using Callback = std::function<void(std::unique_ptr<Connection>)>;
+  // Gets the connection that should become the home link. It returns false to postpone the move.
+  using Callback = std::function<bool(std::unique_ptr<Connection>)>;
 
   Relocator(EventLoop& loop, AddressBook& book, const Dialer::Probe& probe, Callback callback);
 

@@ -239,7 +239,7 @@ namespace Meridian.Internal
         // the change to another node. If it stalls, the failure detector replaces the link.
         private bool ShouldKeepHomeLink() => (!_hasTransferEnded || !Home.HasOtherNodes) && HasLargeTransfer();
 
-        private bool HasLargeTransfer() => _partialFrameBytes >= MinLargeFrameBytes ||
+        public bool HasLargeTransfer() => _partialFrameBytes >= MinLargeFrameBytes ||
             _table.Calls.Any(call => call.State == CallState.Sent && call.Connection == Home.Connection && call.EncodedRequest.Length >= LargeRequestBytes);
 
         private void SendBatch(double now)

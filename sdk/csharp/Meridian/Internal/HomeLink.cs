@@ -11,6 +11,9 @@ namespace Meridian.Internal
         /// <summary>A connection that TryNextNode has dialed replaces the home link, unless this takes it.</summary>
         bool TakeRenewalLink(Connection dialed);
 
+        /// <summary>Returns whether a large request or response is under way on the connection.</summary>
+        bool HasLargeTransfer();
+
         /// <summary>A round of dials failed while there was no connection. Another follows.</summary>
         void HandleDialError(ConnectionException error);
     }
@@ -40,7 +43,13 @@ namespace Meridian.Internal
             {
                 if (dialed != null && !listener.TakeRenewalLink(dialed)) ReplaceConnection(dialed);
             });
-            _relocator = new Relocator(settings, book, dialed => SetConnection(dialed, Connection));
+            _relocator = new Relocator(settings, book, dialed =>
+            {
+                // A large transfer could outlast the former connection, and would then start again.
+                if (!Connection!.IsStopping && listener.HasLargeTransfer()) return false;
+                SetConnection(dialed, Connection);
+                return true;
+            });
             StartDialing(book.ListAll());
         }
 

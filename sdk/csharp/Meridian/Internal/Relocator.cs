@@ -18,18 +18,14 @@ namespace Meridian.Internal
         private int _attemptCount;
         private string? _failedAddress;
 
-        /// <summary><paramref name="callback"/> gets the connection that should become the home link.</summary>
-        public Relocator(DialSettings settings, AddressBook book, Action<Connection> callback)
+        /// <summary><paramref name="callback"/> gets the connection that should become the home link. It returns false to postpone the move.</summary>
+        public Relocator(DialSettings settings, AddressBook book, Func<Connection, bool> callback)
         {
             _book = book;
             _dialer = new Dialer(settings, (dialed, _) =>
             {
                 Connection home = _home!;
-                if (dialed != null && IsBetter(dialed, home))
-                {
-                    callback(dialed);
-                    return;
-                }
+                if (dialed != null && IsBetter(dialed, home) && callback(dialed)) return;
                 dialed?.Dispose();
                 ScheduleMove(home, Clock.AddJitter(_retryDelay), home.IsStopping ? _retryDelay : Math.Min(2 * _retryDelay, ReturnDelay));
             });
