@@ -15,7 +15,7 @@ Only the last was built. The other costs are computed.
 | Read all postings, and mark their pages | It reads a quarter of that, and needs 1 GB of bits for a shard's year |
 | **Search for the first record of each segment** | |
 
-A gap starts where an earlier run ended, which is the end of a segment in the catalog. So the first record of some segment lacks its posting, even if the gap is shorter than a page. A check reads one page and a few nodes for each segment.
+A gap starts where an earlier run ended, which is the end of a segment in the catalog. So the first record of some segment lacks its posting, even if the gap is shorter than a page. A check reads one page and a few nodes for each segment, for 96 segments at a time.
 
 Archived runs had a `level` that was always 0. It now stores the result. A job that has checked its inputs writes 1, and a replica proposes a checked run again with 1, so no start repeats the check. A run of level 0 is not merged or fetched,
 and replaces no local file, until it has passed. A run that an old leader writes during an upgrade or after a rollback has level 0, and is checked in turn.
@@ -27,9 +27,37 @@ That triples the reads of a rare event, and needs no leader, which nodes without
 
 A missing or wrong object starts the same repair. The failed read is repeated before each step, and the repair ends if it succeeds.
 
-While a gap is known, searches that may need the run fail with code 200. The apply queue still searches it, as all replicas do, or it could never apply the repair.
+Each run has its own failed read, and a repair that cannot start passes its turn to the next run. A damaged run that the local files still cover is written from those, in a merged shard's closed log with the same range and a higher level.
 
-A replica that has fetched a gap may have no archive any more. It checks its first local run at each start, in the background, and replaces it from its own segments.
+A replica that has fetched a gap may have no archive any more. It checks its first local run at each Open, in the background, and replaces it from the segments. If some of those are only in the archive, the archiver does both.
+
+## A run is not trusted before its check
+
+The first version refused a search only after a check had failed, and [each Open forgot that result](../bugs/gap-forgotten-at-each-open.md).
+
+| Option | Why not |
+|---|---|
+| Store a failed check in a marker file | Each kind of export has to carry it, an earlier release drops it, and the time before the first check stays open |
+| Store it in the manifest | The same time stays open, and so does that until the entry commits |
+| Check during Open | A node could not start in an outage, and new UUIDv7s would wait too |
+| **Refuse until a check has passed** | |
+
+A lost result now costs only availability, and the manifest already stores a passed check. Searches that may need such a run fail with code 200, and the leader does not log their requests. The apply queue still searches it, as all replicas do,
+so no entry's effect depends on a replica's progress, and the repair can be applied.
+
+A local run has no such level, and nothing says whether it was fetched. It is refused until its check if it starts at address 0, and overlaps an archived run that has not passed or that has a repair's level. Merges and replacements keep that level.
+A cluster that has only had this release, and no repair, therefore never waits.
+
+The cost falls on healthy upgraded clusters too. New random IDs and old queries wait for one check on each replica, and for as long as the archive, or a segment of an unchecked run, is unavailable. Nothing but the archive can tell such an ID from a repeat.
+A cluster that has left its redundant archive waits for a check of local files at each Open.
+
+These are single rolling upgrades from 57a4dd7e, of three processes with one shard and about 1,000 segments of 16 KiB, on a busy machine. The store was a Python server with 20 ms for each call.
+
+| History | Longest pause of new UUIDv7s | Of new random IDs | Of those in the next rolling restart |
+|---|---|---|---|
+| In the archive, records of 1 KB | 0.15 s | 0.56 s | 0.17 s |
+| In the archive, records of 100 KB, which span segments | 0.48 s | 8.7 s | 0.15 s |
+| The same, copied back | 0.05 s | 0.05 s | 0.15 s |
 
 ## No new cluster version
 
@@ -44,7 +72,8 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 
 ## Open
 
-- A run whose catalog is lost is reported, but not rebuilt: other shards have objects with the same numbers, and a page does not name its shard. `TestKnownIssueRunWithoutItsCatalogIsNotRebuilt` shows it. Its failed read also holds back the repair of other damaged runs of that log.
-- Until the check has reached a gap, answers are as wrong as before the upgrade. So is the check of a UUIDv7 in the gap whose time is later than the run, until the repair, and in a merged shard's closed log until a restart.
-- The check of a fetched run waits for the first start with all segments. It knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
+- A run whose catalog is lost is reported, but not rebuilt: other shards have objects with the same numbers, and a page does not name its shard. `TestKnownIssueRunWithoutItsCatalogIsNotRebuilt` shows it. A rebuild of the following run needs its last 256 pages, and waits for them, as other repairs of that log then do.
+- A UUIDv7 in a gap counts as new until the repair if its time is later than the run's last record. Refusing those would refuse all new actions. `TestKnownIssueFutureRequestIDInAGapIsTakenForNew` shows it.
+- The check of a fetched run knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
+- A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. No query needs it meanwhile.
 - Requests that have executed twice stay so.

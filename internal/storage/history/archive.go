@@ -133,14 +133,14 @@ func (l *Log) NeedsArchive() bool {
 	return l.HasDroppedSegments() || slices.ContainsFunc(l.listLogs(), func(listed *Log) bool { return listed.publishedVersion.Load().firstLocalAddress > 0 })
 }
 
-// FindMissingHistory returns an error if an index has a gap, or if the log needs an archive and has none. It is safe on any goroutine.
+// FindMissingHistory returns an error if an index has or may have a gap, or if the log needs an archive and has none. It is safe on any goroutine.
 func (l *Log) FindMissingHistory() error {
 	if l.archive == nil && l.NeedsArchive() {
 		return errors.New("a replica lacks old history that is only in an archive; restart the node with that --archive, and keep the archive")
 	}
 	for _, listed := range l.listLogs() {
-		if incomplete := listed.publishedVersion.Load().incompleteRun; incomplete != nil {
-			return newGapError(incomplete)
+		if current := listed.publishedVersion.Load(); current.incompleteRun != nil {
+			return current.newIncompleteRunError()
 		}
 	}
 	return nil
@@ -236,7 +236,7 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 		return func(*version) (bool, error) { return step() }
 	}
 	for _, step := range []func(*version) (bool, error){
-		withoutVersion(l.storeMissingObject), withoutVersion(l.archiveSegments), l.checkIndex, l.repairIndex, l.advanceIndex,
+		withoutVersion(l.storeMissingObject), withoutVersion(l.archiveSegments), l.checkIndex, l.advanceFetchedIndexCheck, l.repairIndex, l.advanceIndex,
 		withoutVersion(l.dropSegments), l.dropIndex, l.copyFilters, l.fetchDroppedFiles, withoutVersion(l.recordRetention),
 	} {
 		isAdvanced, stepError := l.runWithVersion(step)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
@@ -50,7 +50,7 @@ func (l *Log) openArchivedRun(described *archivedRun) *run {
 	namePrefix := makeFileName(described.firstAddress.getPageNumber(), fmt.Sprintf("-%016x%016x-", described.id[0], described.id[1]))
 	return &run{
 		runSummary: described.runSummary, number: described.id[0], nodeBytes: int(described.nodeBytes),
-		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix, failedRead: &l.archiveProgress.index.failedRead},
+		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix, failedReads: &l.archiveProgress.index.failedReads},
 		cache:   l.cache, cacheID: described.id[0] | 1<<63,
 	}
 }
@@ -65,8 +65,8 @@ type runObjects struct {
 	*archivedRun
 	archive    *Archive
 	namePrefix string
-	// failedRead receives a read that found an object missing or wrong, unless it has one.
-	failedRead *atomic.Pointer[failedRead]
+	// failedReads is that of the log's indexArchiver.
+	failedReads *sync.Map
 }
 
 func (o *runObjects) getPartName(part int64) string {

@@ -36,8 +36,12 @@ func (v *View) readArchive(count int, read func(index int, mode readMode) error)
 	case v.log.archive == nil:
 		return fmt.Errorf("%w: a part of the history is only in the archive, and this node has no --archive", ErrArchiveUnavailable)
 	}
+	runReads := v.log.archive.runReads
+	if v.isMaintenance {
+		runReads = v.log.archive.runConcurrently
+	}
 	for {
-		err := v.log.archive.runReads(len(missed), func(index int) error { return read(missed[index], readBlocking) })
+		err := runReads(len(missed), func(index int) error { return read(missed[index], readBlocking) })
 		if v.treatsDamagedObjectAsCorrupt && errors.Is(err, errDamagedObject) {
 			return fmt.Errorf("the local file is missing, and %s: %w", err.Error(), platform.ErrCorrupt)
 		}
@@ -157,7 +161,7 @@ func (v *View) preloadArchivedKeys(index Index, keys []uint64, bound recordAddre
 // have a key from minKey to maxKey in indexLate.
 func (v *View) visitArchivedLateRecords(first recordAddress, minKey, maxKey uint64, visit func(recordAddress) bool) error {
 	if incomplete := v.version.incompleteRun; incomplete != nil && first < incomplete.endAddress {
-		return newGapError(incomplete)
+		return v.version.newIncompleteRunError()
 	}
 	var searches []archivedSearch
 	for _, searched := range v.version.archived {

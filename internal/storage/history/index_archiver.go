@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
@@ -35,12 +36,17 @@ type indexArchiver struct {
 	// damaged, if it is not nil, is a run of the manifest that failed its verification, and that the local files can replace.
 	damaged      *archivedRun
 	verification runVerification
-	check        indexCheck
+	// nextCheckedPages has, for each run whose check has started, the page before which it has no gap.
+	nextCheckedPages map[archivedRunID]uint64
+	// pausedCheck, if it is not nil, is the fetchedIndexCheck, while no goroutine runs it.
+	pausedCheck atomic.Pointer[fetchedIndexCheck]
 	// repair is nil unless one is in progress. repairProposal is the result of selectRepairProposal.
 	repair         *indexRepair
 	repairProposal atomic.Pointer[archivedRun]
-	// failedRead is the first read of an archived run that has found an object missing or wrong since findFaultyRun last cleared it.
-	failedRead atomic.Pointer[failedRead]
+	// failedReads has a failedRead for the archivedRunID of each run: the first since findFaultyRun last deleted it.
+	failedReads sync.Map
+	// nextRepairAddress is where findFaultyRun starts, so that a repair continues, and one that cannot start holds back no other.
+	nextRepairAddress recordAddress
 	// fetch and filterFetch are nil unless one is in progress.
 	fetch       *indexFetch
 	filterFetch *filterFetch
@@ -119,7 +125,9 @@ func (l *Log) startIndexAppend(current *version) {
 	if damaged := archiver.damaged; damaged != nil && (current.findArchivedRunByID(damaged.id) == nil || !l.hasLocalFilesFrom(current, damaged.firstAddress)) {
 		archiver.damaged = nil
 	}
-	if archiver.damaged != nil && endSegment*pagesPerSegment > firstPage {
+	// A predecessor gets no further page, so its replacement needs a higher level.
+	isSameRange := l.ancestry.successor != nil && endSegment*pagesPerSegment == firstPage
+	if archiver.damaged != nil && current.uncheckedLocalRun == nil && (endSegment*pagesPerSegment > firstPage || isSameRange) {
 		firstPage = archiver.damaged.firstAddress.getPageNumber()
 	} else if !archiver.isLeader.Load() || endSegment < firstPage/pagesPerSegment+minSegmentCount {
 		return
@@ -141,6 +149,8 @@ func (l *Log) startIndexAppend(current *version) {
 	for _, earlier := range current.archived {
 		if earlier.endAddress <= job.firstAddress {
 			job.catalogBuilder.maxTimestamp = earlier.maxTimestamp
+		} else if isSameRange || current.mayHaveHadGap(earlier) {
+			job.output.level = max(job.output.level, max(earlier.level, completeLevel)+1)
 		}
 	}
 }
@@ -162,13 +172,16 @@ func (l *Log) startArchivedMerge(current *version) {
 			slices.ContainsFunc(archiver.jobs, func(job *indexJob) bool { return job.pinned == nil && job.output.endAddress >= candidate.endAddress })
 	})
 	for index, first := range candidates {
-		if slices.ContainsFunc(candidates[index:], func(input *run) bool { return !l.isKnownComplete(input) }) {
+		if slices.ContainsFunc(candidates[index:], func(input *run) bool { return !current.isKnownComplete(input) }) {
 			continue
 		}
 		firstAddress, last := first.objects.firstAddress, candidates[len(candidates)-1]
 		if last.endAddress.getPageNumber()-firstAddress.getPageNumber() >= mergeWidth*first.objects.getPageCount() {
 			job := l.addIndexJob(firstAddress, last.endAddress)
 			job.inputs, job.buffers = candidates[index:], l.makeArchivedBuffers(len(candidates)-index)
+			for _, input := range job.inputs {
+				job.output.level = max(job.output.level, input.level)
+			}
 			job.createWriter(l, last.maxTimestamp)
 			return
 		}
@@ -244,4 +257,7 @@ func (l *Log) releaseIndexJobs() {
 	l.removeIndexJobs(func(*indexJob) bool { return true })
 	l.abandonIndexFetch()
 	_, _ = l.abandonFilterFetch(), l.abandonIndexRepair() // The next Open deletes the files.
+	if check := l.archiveProgress.index.pausedCheck.Swap(nil); check != nil {
+		_ = check.abandonRebuild(l)
+	}
 }

@@ -27,7 +27,7 @@ func (l *Log) dropIndex(current *version) (hasAdvanced bool, err error) {
 	verification.endAddress = max(verification.endAddress, min(current.firstLocalAddress, receiptAddress))
 	dueAddress := makeAddress(min(progress.catalogedPageCount.Load(), l.getFirstLocalPage()), 0)
 	for _, listed := range current.archived {
-		if !l.isKnownComplete(listed) && listed.endAddress > min(current.firstLocalAddress, receiptAddress) {
+		if !current.isKnownComplete(listed) && listed.endAddress > min(current.firstLocalAddress, receiptAddress) {
 			dueAddress = min(dueAddress, listed.objects.firstAddress)
 		}
 	}

@@ -20,7 +20,6 @@ type indexRepair struct {
 
 // failedRead is a range of nodes of an archived run that was missing or wrong.
 type failedRead struct {
-	id                   archivedRunID
 	firstNode, nodeCount uint32
 }
 
@@ -45,11 +44,15 @@ func (l *Log) repairIndex(current *version) (hasAdvanced bool, err error) {
 	if faulty == nil {
 		return false, nil
 	}
+	archiver.nextRepairAddress = faulty.objects.firstAddress
 	if hasAdvanced, err = l.continueIndexRepair(faulty); err == nil {
 		return hasAdvanced, fault
 	}
 	if isUploading := archiver.repair != nil && archiver.repair.job != nil; diskio.IsDamage(err) || !isUploading && !errors.Is(err, ErrArchiveUnavailable) {
 		err = errors.Join(err, l.abandonIndexRepair())
+	}
+	if archiver.repair == nil {
+		archiver.nextRepairAddress = faulty.endAddress
 	}
 	return false, fmt.Errorf("%s; the rebuild of that index has failed: %w", fault.Error(), err)
 }
@@ -59,26 +62,33 @@ func (l *Log) repairIndex(current *version) (hasAdvanced bool, err error) {
 func (l *Log) findFaultyRun(current *version) (faulty *run, fault error) {
 	archiver := &l.archiveProgress.index
 	pageCount := l.confirmedState.Load().pageCount
-	candidates := slices.DeleteFunc(slices.Clone(current.archived), func(listed *run) bool {
-		return !l.needsArchivedRun(current, listed) || listed.endAddress.getPageNumber() > pageCount
-	})
-	if index := slices.IndexFunc(candidates, func(listed *run) bool { return slices.Contains(current.incompleteIDs, listed.objects.id) }); index >= 0 {
-		return candidates[index], newGapError(candidates[index])
-	}
-	failed := archiver.failedRead.Load()
-	if failed == nil {
-		return nil, nil
-	}
-	// A run that the local files still cover is replaced from those.
-	if index := slices.IndexFunc(candidates, func(listed *run) bool { return listed.objects.id == failed.id }); index >= 0 && !l.hasLocalFilesFrom(current, candidates[index].objects.firstAddress) {
-		faulty = candidates[index]
-		if fault = faulty.readNodes(make([]byte, int(failed.nodeCount)*faulty.nodeBytes), failed.firstNode); isObjectFault(fault) {
-			return faulty, fault
-		} else if fault != nil {
-			return nil, fault
+	for id := range archiver.failedReads.Range {
+		if current.findArchivedRunByID(id.(archivedRunID)) == nil {
+			archiver.failedReads.Delete(id)
 		}
 	}
-	archiver.failedRead.Store(nil)
+	first := max(0, slices.IndexFunc(current.archived, func(listed *run) bool { return listed.endAddress > archiver.nextRepairAddress }))
+	for _, listed := range slices.Concat(current.archived[first:], current.archived[:first]) {
+		if !l.needsArchivedRun(current, listed) || listed.endAddress.getPageNumber() > pageCount {
+			continue
+		}
+		if current.hasKnownGap(listed) {
+			return listed, newGapError(listed)
+		}
+		stored, hasFailed := archiver.failedReads.Load(listed.objects.id)
+		if !hasFailed {
+			continue
+		}
+		// A run that the local files still cover is replaced from those.
+		if failed := stored.(failedRead); !l.hasLocalFilesFrom(current, listed.objects.firstAddress) {
+			if fault = listed.readNodes(make([]byte, int(failed.nodeCount)*listed.nodeBytes), failed.firstNode); isObjectFault(fault) {
+				return listed, fault
+			} else if fault != nil {
+				return nil, fault
+			}
+		}
+		archiver.failedReads.Delete(listed.objects.id)
+	}
 	return nil, nil
 }
 
@@ -133,7 +143,7 @@ func (l *Log) selectRepairProposal(current *version) *archivedRun {
 		return repair.job.output
 	}
 	for _, listed := range current.archived {
-		if listed.level < completeLevel && l.isKnownComplete(listed) {
+		if listed.level < completeLevel && current.isKnownComplete(listed) {
 			checked := *listed.objects.archivedRun
 			checked.level = completeLevel
 			return &checked

@@ -71,6 +71,8 @@ func newAgedReplicaSet(t *testing.T, store ObjectStore) replicaSet {
 func (r replicaSet) assertAllAnswers() {
 	for _, f := range r {
 		r.restart(f)
+		// A fetched run is checked after each Open.
+		f.environment.RunFor(time.Minute)
 		f.assertLog(f.log, f.records, 10)
 		assertAllRequests(f.t, f.log, f.records)
 	}
@@ -196,7 +198,7 @@ func TestGapThatAnEarlierReleaseHasFetchedIsRebuiltWithoutAnArchive(t *testing.T
 	f.options.Archive.IsRedundant = false
 	lost := replicas.rewriteAsEarlierRelease(60)[0]
 	// The earlier release had no check.
-	f.log.archiveProgress.index.check.isComplete[f.log.version.archived[0].objects.id] = true
+	f.skipCheck()
 	requireNoError(t, replicas.drainArchives())
 	f.saveCheckpoint()
 	f.node.PowerOff()

@@ -169,7 +169,7 @@ func newLog(options Options, opened state, origin ancestry) *Log {
 	if l.requestCheckpoint == nil {
 		l.requestCheckpoint = func() {}
 	}
-	l.archiveProgress.index.check.isComplete = map[archivedRunID]bool{}
+	l.archiveProgress.index.nextCheckedPages = map[archivedRunID]uint64{}
 	// Logs with equal load would otherwise write all their runs at the same times.
 	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
 	recentFilterBytes := max(filterWordBytes, l.getBucketCount())
@@ -204,6 +204,10 @@ func (l *Log) restoreState(opened state, names []string) error {
 	}
 	for _, listed := range opened.archiveManifest.runs {
 		l.recentRequests.forgetKeys(listed.requests.maxOrderedKey)
+		if listed.level < completeLevel {
+			// A gap may have had higher keys.
+			l.recentRequests.forgetKeys(getFirstFutureKey(listed.maxTimestamp) - 1)
+		}
 	}
 	var indexedAddress recordAddress
 	for _, number := range opened.runNumbers {

@@ -163,7 +163,7 @@ func (r *run) readNodes(buffer []byte, first uint32) (err error) {
 	} else {
 		defer func() {
 			if isObjectFault(err) {
-				r.objects.failedRead.CompareAndSwap(nil, &failedRead{r.objects.id, first, uint32(len(buffer) / r.nodeBytes)})
+				r.objects.failedReads.LoadOrStore(r.objects.id, failedRead{first, uint32(len(buffer) / r.nodeBytes)})
 			}
 		}()
 		if err = r.objects.readBytes(buffer, offset); err != nil {

@@ -35,7 +35,7 @@ func (l *Log) fetchDroppedFiles(current *version) (hasAdvanced bool, err error) 
 		return false, nil //nolint:nilerr // The free space is unknown.
 	}
 	switch {
-	case slices.ContainsFunc(current.archived, func(input *run) bool { return l.needsArchivedRun(current, input) && !l.isKnownComplete(input) }):
+	case slices.ContainsFunc(current.archived, func(input *run) bool { return l.needsArchivedRun(current, input) && !current.isKnownComplete(input) }):
 		return false, nil
 	case current.firstLocalAddress > 0:
 		err = l.fetchIndex(current)

@@ -84,6 +84,7 @@ func (l *Log) Confirm(encodedState []byte) {
 	for index, listed := range l.ancestry.predecessors {
 		listed.log.confirmState(confirmed.predecessors[index].state)
 	}
+	l.resumeFetchedIndexChecks()
 }
 
 func (l *Log) confirmState(confirmed state) {

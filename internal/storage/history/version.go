@@ -22,10 +22,11 @@ type version struct {
 	filteredRuns []*run
 	// droppableAddress is the end of what the ArchiveManifest lets a replica lack.
 	droppableAddress recordAddress
-	// incompleteIDs has the archived runs in which this process has found a gap, and incompleteLocalRun is such a local one or nil.
-	// incompleteRun is the result of findIncompleteRun.
-	incompleteIDs                     []archivedRunID
-	incompleteLocalRun, incompleteRun *run
+	// checkResults says for each archived run that this Log has checked whether it is complete.
+	checkResults map[archivedRunID]bool
+	// uncheckedLocalRun is the first local run until its fetchedIndexCheck has ended, and incompleteLocalRun is the same once that has
+	// found a gap. incompleteRun is the result of findIncompleteRun. Each may be nil.
+	uncheckedLocalRun, incompleteLocalRun, incompleteRun *run
 }
 
 // acquire adds a reference to a version that has one, and returns the version.
@@ -88,7 +89,7 @@ func (l *Log) updateVersion(change func(next *version)) {
 	previous := l.version
 	next := &version{
 		archived: previous.archived, firstLocalAddress: previous.firstLocalAddress,
-		incompleteIDs: previous.incompleteIDs, incompleteLocalRun: previous.incompleteLocalRun,
+		checkResults: previous.checkResults, uncheckedLocalRun: previous.uncheckedLocalRun, incompleteLocalRun: previous.incompleteLocalRun,
 		runs: slices.Clone(previous.runs), filterCopies: slices.Clone(previous.filterCopies), memtables: slices.Clone(previous.memtables),
 	}
 	change(next)

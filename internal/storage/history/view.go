@@ -34,6 +34,8 @@ type readOptions struct {
 	waitsForArchive bool
 	// treatsDamagedObjectAsCorrupt makes a read return platform.ErrCorrupt for errDamagedObject, without a wait.
 	treatsDamagedObjectAsCorrupt bool
+	// isMaintenance exempts reads of the archive from MaxArchiveReadCount, so that they take no turn of a query.
+	isMaintenance bool
 	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
 	MaxRecordBytes int
 	// IsLocalOnly makes a read of a deleted segment return ErrArchiveReadNeeded, unless the deletion is concurrent.
@@ -150,7 +152,7 @@ func (v *View) visitKey(index Index, from posting, minTimestamp *int64, visit fu
 		if searched.maxTimestamp < *minTimestamp || searched.endAddress <= v.minAddress {
 			return nil
 		}
-		if searched == v.version.incompleteLocalRun {
+		if searched == v.version.incompleteRun {
 			if err := v.checkGap(index, from.key, *minTimestamp); err != nil {
 				return err
 			}

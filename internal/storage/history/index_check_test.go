@@ -1,0 +1,244 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+)
+
+// skipCheck makes the log trust its first archived run, as an earlier release did.
+func (f *fixture) skipCheck() {
+	f.log.updateVersion(func(next *version) { next.checkResults = map[archivedRunID]bool{next.archived[0].objects.id: true} })
+}
+
+// advanceArchiveUntil ignores the errors of Archive.Advance.
+func (f *fixture) advanceArchiveUntil(isDone func() bool) {
+	f.t.Helper()
+	for stepCount := 0; !isDone(); stepCount++ {
+		if _, _ = f.options.Archive.Advance(); stepCount == 10_000 {
+			f.t.Fatal("the archiver has not reached the expected state after 10,000 steps")
+		}
+	}
+}
+
+// findWrongAbsence returns an error if log treats the request of lost as new, or lists its account without an error.
+func (f *fixture) findWrongAbsence(log *Log, lost *meridianv1.TransactionRecord) error {
+	view := log.NewView()
+	defer view.Close()
+	_, mayLog := log.ScreenRequest(lost.Actor, command.RequestID(lost.RequestId), f.timestamp)
+	_, requestError := view.FindRequest(lost.Actor, command.RequestID(lost.RequestId))
+	_, listError := view.List(Selection{Index: IndexAccount, Key: lost.Actor, Before: MaxPosition, Limit: 10_000, Accept: acceptAll})
+	if mayLog || !errors.Is(requestError, ErrArchiveUnavailable) || !errors.Is(listError, ErrArchiveUnavailable) || log.FindMissingHistory() == nil {
+		return fmt.Errorf("request %x: mayLog is %t, and the errors of FindRequest, List and FindMissingHistory are %v, expected false and ErrArchiveUnavailable",
+			lost.RequestId, mayLog, []error{requestError, listError, log.FindMissingHistory()})
+	}
+	return nil
+}
+
+// isFromTheFuture reports whether the request ID of record is a UUIDv7 whose time is later than timestamp.
+func isFromTheFuture(record *meridianv1.TransactionRecord, timestamp int64) bool {
+	key := makeRequestKey(record.Actor, record.RequestId)
+	return getFirstFutureKey(timestamp) <= key && key < unorderedRequestBit
+}
+
+// assertGapIsRefused also asserts that a new UUIDv7 needs no lookup.
+func (f *fixture) assertGapIsRefused(log *Log, lost []*meridianv1.TransactionRecord) {
+	f.t.Helper()
+	for _, record := range lost {
+		if !isFromTheFuture(record, record.Timestamp) {
+			requireNoError(f.t, f.findWrongAbsence(log, record))
+		}
+	}
+	now := f.timestamp + int64(time.Second)
+	if _, mayLog := log.ScreenRequest(lost[0].Actor, command.RequestID(f.makeRequestID(now)), now); !mayLog {
+		f.t.Error("a new time-ordered ID needs a lookup, expected none")
+	}
+}
+
+// openMergedLog returns the log of a merge of two halves of the fixture's log.
+func (f *fixture) openMergedLog() *Log {
+	left := Export{"left", f.state, command.SlotRange{Last: command.SlotCount/2 - 1}}
+	right := Export{"right", f.state, command.SlotRange{First: command.SlotCount / 2, Last: command.SlotCount - 1}}
+	options := f.options
+	options.Directory = "merged"
+	requireNoError(f.t, errors.Join(f.log.ExportForMerging(f.state, left.Directory), f.log.ExportForMerging(f.state, right.Directory)))
+	merged, err := MergeExports(options.FS, options.Directory, left, right)
+	requireNoError(f.t, err)
+	log, err := Open(options, merged)
+	requireNoError(f.t, err)
+	f.environment.RunFor(time.Minute)
+	return log
+}
+
+func TestGapIsRefusedBeforeItsFirstCheckAndAfterEachOpen(t *testing.T) {
+	store := &hookedStore{memoryStore: newMemoryStore()}
+	replicas := newAgedReplicaSet(t, store)
+	lost, f := replicas.rewriteAsEarlierRelease(60), replicas[0]
+	f.assertGapIsRefused(f.log, lost)
+	f.advanceArchiveUntil(func() bool {
+		return f.log.version.hasKnownGap(f.log.version.archived[0]) && f.log.version.findFilterCopy(f.log.version.archived[0]) != nil
+	})
+	store.beforeRead = func(string) error { return errInjected }
+	replicas.restart(f)
+	for _, log := range []*Log{f.log, f.openMergedLog()} {
+		if _, err := f.options.Archive.Advance(); err == nil {
+			t.Fatal("Advance returned no error during the outage")
+		}
+		f.assertGapIsRefused(log, lost)
+	}
+	store.beforeRead = nil
+	replicas.restart(f)
+	replicas.repairArchives()
+	replicas.assertAllAnswers()
+}
+
+func TestCheckedRunNeedsNoArchiveForNewRandomIDsAfterARestart(t *testing.T) {
+	store := newMemoryStore()
+	replicas := newAgedReplicaSet(t, store)
+	replicas.rewriteAsEarlierRelease(0)
+	f := replicas[0]
+	f.advanceArchiveUntil(func() bool { return f.log.FindMissingHistory() == nil })
+	requireNoError(t, replicas.drainArchives())
+	store.isDown = true
+	replicas.restart(f)
+	requireNoError(t, f.log.FindMissingHistory())
+	view, failureCount := f.log.NewView(), 0
+	defer view.Close()
+	for number := range byte(100) {
+		if _, err := view.FindRequest(7, command.RequestID{0: number, 6: 0x40}); err != nil {
+			failureCount++
+		}
+	}
+	if failureCount > 10 {
+		t.Errorf("the lookups of %d of 100 new random IDs failed, expected at most 10", failureCount)
+	}
+}
+
+func TestFetchedGapIsRefusedAndRebuiltWithAnyFlagsAndSegments(t *testing.T) {
+	for _, testCase := range []struct{ isRedundant, hasSegments, isRepairedByPeer bool }{{true, true, false}, {true, false, false}, {false, false, false}, {true, false, true}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			replicas := newAgedReplicaSet(t, newMemoryStore())
+			f := replicas[0]
+			f.options.Archive.IsRedundant = false
+			lost := replicas.rewriteAsEarlierRelease(60)
+			f.skipCheck()
+			f.advanceArchiveUntil(func() bool { return f.log.version.firstLocalAddress == 0 })
+			f.saveCheckpoint()
+			f.advanceArchiveUntil(func() bool { return !testCase.hasSegments || f.log.getFirstLocalPage() == 0 })
+			if peer := replicas[1]; testCase.isRepairedByPeer {
+				peer.advanceArchiveUntil(func() bool { return peer.log.archiveProgress.index.repairProposal.Load() != nil })
+				f.log.MergeArchiveManifest(ArchiveManifest{inheritedPageCount: unknownPageCount, runs: []*archivedRun{peer.log.archiveProgress.index.repairProposal.Load()}})
+			}
+			// The replica keeps all its local runs.
+			f.options.Archive.IsRedundant, f.options.Archive.LocalSegmentCount = testCase.isRedundant, 10_000
+			replicas.restart(f)
+			f.assertGapIsRefused(f.log, lost)
+			f.environment.RunFor(time.Minute)
+			f.advanceArchiveUntil(func() bool { return f.log.FindMissingHistory() == nil })
+			f.assertLog(f.log, f.records, 10)
+			assertAllRequests(t, f.log, f.records)
+		})
+	}
+}
+
+func TestDamagedRunOfAPredecessorIsReplacedFromTheLocalRuns(t *testing.T) {
+	s := newMergedShardSet(t, 2000)
+	merged := s.shards[0].log
+	requireNoError(t, s.advanceArchiveUntilIdle())
+	closed := merged.ancestry.predecessors[0].log
+	s.commitTransactions(1000)
+	for closed.getArchiveManifest().getCatalogedPageCount() < closed.confirmedSegmentCount.Load()*closed.segments.pagesPerSegment {
+		requireNoError(t, s.advanceArchiveUntilIdle())
+		proposal, isNew := closed.proposeOwnManifest()
+		if closed.mergeOwnManifest(proposal); !isNew {
+			t.Fatal("the predecessor has no proposal, expected runs of all its sealed segments")
+		}
+	}
+	damaged := closed.version.archived[len(closed.version.archived)-1]
+	delete(s.store.objects, damaged.objects.getPartName(0))
+	s.saveCheckpoints()
+	s.advanceArchiveUntil(func() bool {
+		proposal, _ := closed.proposeOwnManifest()
+		closed.mergeOwnManifest(proposal)
+		return closed.version.findArchivedRunByID(damaged.objects.id) == nil
+	})
+	s.drainArchive()
+	s.assertShard(s.shards[0])
+}
+
+func TestDamagedUncheckedRunIsReplacedFromTheLocalRuns(t *testing.T) {
+	store := &hookedStore{memoryStore: newMemoryStore()}
+	replicas := newAgedReplicaSet(t, store)[:1]
+	f := replicas[0]
+	replicas.appendRecords(400)
+	f.saveCheckpoint()
+	requireNoError(t, f.advanceArchiveUntilIdle())
+	proposal, _ := f.log.ProposeArchiveManifest()
+	proposal.runs[0].level = 0
+	f.log.MergeArchiveManifest(proposal)
+	replicas.restart(f)
+	damaged := f.log.version.findArchivedRunByID(proposal.runs[0].id)
+	store.beforeRead = func(name string) error {
+		if strings.HasPrefix(name, damaged.objects.namePrefix) {
+			return fs.ErrNotExist
+		}
+		return nil
+	}
+	replicas.appendRecords(400)
+	f.saveCheckpoint()
+	// A follower appends no other run.
+	f.log.SetLeader(false)
+	f.advanceArchiveUntil(func() bool {
+		replicateProposals(f)
+		return f.log.version.findArchivedRunByID(damaged.objects.id) == nil
+	})
+	requireNoError(t, replicas.drainArchives())
+	replicas.assertAllAnswers()
+}
+
+func TestRunThatCannotBeRebuiltHoldsBackNoOtherRepair(t *testing.T) {
+	store := &hookedStore{memoryStore: newMemoryStore()}
+	replicas := newAgedReplicaSet(t, store)
+	f := replicas[0]
+	// The run lost has no catalog either, and its repair is tried first.
+	lost, damaged := f.log.version.archived[2], f.log.version.archived[0]
+	f.log.archiveProgress.index.nextRepairAddress = lost.objects.firstAddress
+	store.beforeRead = func(name string) error {
+		if strings.HasPrefix(name, lost.objects.namePrefix) || name == damaged.objects.getPartName(0) {
+			return fs.ErrNotExist
+		}
+		return nil
+	}
+	for _, listed := range []*run{lost, damaged} {
+		if err := listed.readNodes(make([]byte, nodeBytes), 0); !errors.Is(err, errMissingObject) {
+			t.Fatalf("readNodes returned %v, expected errMissingObject", err)
+		}
+	}
+	f.advanceArchiveUntil(func() bool {
+		replicateProposals(f)
+		return f.log.version.findArchivedRunByID(damaged.objects.id) == nil
+	})
+}
+
+func TestKnownIssueFutureRequestIDInAGapIsTakenForNew(t *testing.T) {
+	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+	replicas.grow(2, 400)
+	f := replicas[0]
+	future := f.makeRecord()
+	future.RequestId, future.Fingerprint, future.Result = f.makeRequestID(f.timestamp+int64(time.Hour)), 1, &meridianv1.ActionResult{}
+	f.records = append(f.records, future)
+	f.log.Append(future)
+	replicas.grow(3, 400)
+	if lost := replicas.rewriteAsEarlierRelease(60); !slices.Contains(lost, future) {
+		t.Fatal("the gap lacks the record with the future request ID")
+	}
+	knownissue.ExpectFailure(t, f.findWrongAbsence(f.log, future))
+}
