@@ -10,7 +10,11 @@
 | The receiver pulls credentials in the order of their IDs (chosen) | The sender keeps only the cursor, and any node of the same history can continue |
 
 The State may advance between two parts. The last message therefore repeats the credentials before the cursor that have changed since the first part, and a part from an older State than the previous one is ignored.
-The receiver merges all at once, so a version still implies all its records, on which revocations depend. A sender repeats a part at most once a second, which bounds its work for a node that makes no progress.
+The receiver merges all at once, so a version still implies all its records, on which revocations depend.
+
+A node sends a part only on request, and otherwise only offers it. The receiver has one request pending, since [copies from every peer filled a slow link](../bugs/slow-link-never-got-credentials.md).
+It asks again when the supplier disconnects, when that echoes a later stamp without having sent the part, or after a timeout of 5 s that doubles up to 160 s.
+It keeps its parts until its State changes, or until only nodes that cannot continue them make offers.
 
 | option for the first version of a restore | verdict |
 |---|---|

@@ -2659,7 +2659,8 @@ type TopologyMessage struct {
 	EchoedStamp uint64 `protobuf:"fixed64,10,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
 	// How far the sender has received an update in parts. A release that accepts no parts leaves it unset.
 	Cursor *UpdateCursor `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The credentials after the receiver's cursor. The message with the last part has the rest of the changes in update.
+	// The credentials after the requested start. The message with the last part has the rest of the changes in update.
+	// An empty part offers changes in parts. Beside a report, it has only a start, and requests the part there.
 	Part *UpdatePart `protobuf:"bytes,12,opt,name=part,proto3" json:"part,omitempty"`
 	// The branches of the sender's version.
 	Branches      []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`

@@ -194,6 +194,7 @@ func (a *Agent) handleDisconnect(node platform.NodeID) {
 	if a.controller != nil {
 		a.controller.handleDisconnect(uint32(node))
 	}
+	a.transfer.endRequest(node)
 	a.failRequests(func(request *pendingRequest) bool { return request.destination == node })
 	if node == a.leader {
 		a.tryNextLeader()
@@ -263,7 +264,7 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 		if err := message.UnmarshalVT(frame); err != nil || a.host == nil {
 			return
 		}
-		if message.Update != nil || message.Part != nil {
+		if message.Update != nil || len(message.Part.GetCredentials()) > 0 {
 			a.updateCount++
 			a.updateBytes += uint64(len(frame))
 		}

@@ -75,7 +75,10 @@ func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.Topolog
 	case supersedes(state, message):
 		a.sendReply(source, 0, nil)
 	case supersedes(message, state):
-		a.sendMessage(source, &meridianv1.TopologyMessage{})
+		// The transfer answers an offer or a part.
+		if message.Part == nil {
+			a.sendMessage(source, &meridianv1.TopologyMessage{})
+		}
 	default:
 		return true
 	}

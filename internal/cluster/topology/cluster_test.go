@@ -30,6 +30,8 @@ type testCluster struct {
 	hasHealthTables bool
 	// splitMetadata is from the latest proposal of a split.
 	splitMetadata []byte
+	// slowLink limits the topology frames for one node.
+	slowLink slowLink
 }
 
 type testNode struct {
@@ -142,7 +144,7 @@ func (c *testCluster) startNode(id uint32) {
 	node := c.nodes[id]
 	process := node.Start()
 	node.traffic = newTraffic()
-	network := countingNetwork{process, &node.traffic}
+	network := countingNetwork{slowLinkNetwork{process, c}, &node.traffic}
 	var table *health.Table
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
