@@ -56,14 +56,15 @@ func HasMemberForm(credential *meridianv1.Credential) bool {
 }
 
 // DialMember returns a gRPC connection to the client port of another node, with a token that this one signs for itself. That node
-// may be a step of a rotation ahead, so any trusted root may have signed its certificate.
+// may be a step of a rotation behind, so the server name selects the generation of its certificate. It may be a step ahead and lack
+// that generation, so any trusted root is accepted.
 func (a *Authority) DialMember(address string) (*grpc.ClientConn, error) {
 	ring := a.ring.Load()
 	token, err := ring.getSigningKeys().signCredential(&meridianv1.Credential{Id: generateCredentialID(), Name: "join", Role: meridianv1.Role_ROLE_JOIN})
 	if err != nil {
 		return nil, err
 	}
-	return dialPinnedRoot(address, token, a.FormationID, func(root *x509.Certificate) bool {
+	return dialPinnedRoot(address, a.formatGenerationName(ring.getSigningKeys()), token, a.FormationID, func(root *x509.Certificate) bool {
 		isTrusted, _ := a.CheckRoot(root)
 		return isTrusted
 	})
@@ -77,13 +78,13 @@ func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
 	if !hasPrefix || !hasToken {
 		return nil, errors.New("malformed join token: expected " + JoinTokenPrefix + "FINGERPRINT.TOKEN")
 	}
-	return dialPinnedRoot(address, token, "", func(root *x509.Certificate) bool { return computeFingerprint(root.Raw) == fingerprint })
+	return dialPinnedRoot(address, "", token, "", func(root *x509.Certificate) bool { return computeFingerprint(root.Raw) == fingerprint })
 }
 
 // dialPinnedRoot sends token only to a node whose root isPinned accepts and, unless formationID is "", which is of that formation.
-func dialPinnedRoot(address, token, formationID string, isPinned func(*x509.Certificate) bool) (*grpc.ClientConn, error) {
+func dialPinnedRoot(address, serverName, token, formationID string, isPinned func(*x509.Certificate) bool) (*grpc.ClientConn, error) {
 	return access.DialGRPC(address, &tls.Config{
-		MinVersion: tls.VersionTLS13,
+		MinVersion: tls.VersionTLS13, ServerName: serverName,
 		// The root may be known only by its fingerprint, so VerifyConnection replaces the default verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -95,11 +95,20 @@ func (i *NodeIdentity) formatNodeName(node platform.NodeID) string {
 	return fmt.Sprintf(nodeNameFormat+".%s", node, i.serverName)
 }
 
+// formatGenerationName returns the server name by which a member asks a client port for the certificate that signing has signed.
+func (a *Authority) formatGenerationName(signing *keys) string {
+	return fmt.Sprintf("generation-%d.%s", signing.generation, wire.FormatServerName(a.ClusterID()))
+}
+
 // NewGatewayConfig returns the configuration of the client port, where callers present tokens.
 func (i *NodeIdentity) NewGatewayConfig() *tls.Config {
 	return &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return i.getCertificate(i.authority.ring.Load().trusted[0])
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			trusted := i.authority.ring.Load().trusted
+			if len(trusted) > 1 && hello.ServerName == i.authority.formatGenerationName(trusted[1]) {
+				return i.getCertificate(trusted[1])
+			}
+			return i.getCertificate(trusted[0])
 		},
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,

@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -89,24 +92,63 @@ func TestNodeFromBeforeARotationDoesNotRefuseANewTokenForGood(t *testing.T) {
 	}
 }
 
+// exchangeAsMember calls a client port of seed with a connection from member.DialMember.
+func exchangeAsMember(ctx context.Context, member, seed *Authority) error {
+	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(mustSucceed(seed.IssueNodeIdentity(1)).NewGatewayConfig())),
+		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			token := strings.TrimPrefix(metadata.ValueFromIncomingContext(stream.Context(), "authorization")[0], "Bearer ")
+			if credential, err := seed.parseToken(token); err != nil || !HasMemberForm(credential) {
+				return fmt.Errorf("credential %v, error %w", credential, err)
+			}
+			return stream.SendMsg(&meridianv1.PeerAddresses{})
+		}))
+	defer server.Stop()
+	go func() { _ = server.Serve(listener) }()
+	connection := mustSucceed(member.DialMember(listener.Addr().String()))
+	defer connection.Close()
+	_, err := meridianv1.NewMembershipClient(connection).ExchangePeerAddresses(ctx, &meridianv1.PeerAddresses{})
+	return err
+}
+
 func TestMemberReachesANodeThatIsOneStepAhead(t *testing.T) {
 	authorities := newAuthorities(7)
 	for step, behind := range authorities[:len(authorities)-1] {
-		ahead, listener := authorities[step+1], mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
-		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(mustSucceed(ahead.IssueNodeIdentity(1)).NewGatewayConfig())),
-			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-				token := strings.TrimPrefix(metadata.ValueFromIncomingContext(stream.Context(), "authorization")[0], "Bearer ")
-				if credential, err := ahead.parseToken(token); err != nil || !HasMemberForm(credential) {
-					return fmt.Errorf("credential %v, error %w", credential, err)
-				}
-				return stream.SendMsg(&meridianv1.PeerAddresses{})
-			}))
-		go func() { _ = server.Serve(listener) }()
-		connection := mustSucceed(behind.DialMember(listener.Addr().String()))
-		if _, err := meridianv1.NewMembershipClient(connection).ExchangePeerAddresses(t.Context(), &meridianv1.PeerAddresses{}); err != nil {
+		if err := exchangeAsMember(t.Context(), behind, authorities[step+1]); err != nil {
 			t.Errorf("from step %d to step %d: %v", step, step+1, err)
 		}
-		connection.Close()
-		server.Stop()
+	}
+}
+
+func TestMemberReachesANodeThatIsOneStepBehind(t *testing.T) {
+	authorities := newAuthorities(7)
+	for step, ahead := range authorities[1:] {
+		if err := exchangeAsMember(t.Context(), ahead, authorities[step]); err != nil {
+			t.Errorf("from step %d to step %d: %v", step+1, step, err)
+		}
+	}
+}
+
+func TestMemberFromBeforeARotationReachesANodeUntilTheFinish(t *testing.T) {
+	authorities := newAuthorities(3)
+	if err := exchangeAsMember(t.Context(), authorities[0], authorities[2]); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestConnectionsOfExpiredCredentialsHideNoOutdatedOne(t *testing.T) {
+	const validID, maxCount = 100, 10
+	verifier := NewVerifier(newAuthorities(3)[2])
+	trackCredential := func(id uint64, expireTime int64) {
+		latest := &atomic.Pointer[meridianv1.Credential]{}
+		latest.Store(&meridianv1.Credential{Id: id, Role: meridianv1.Role_ROLE_READER, ExpireTime: expireTime})
+		verifier.TrackConnection(t.Context(), latest)
+	}
+	for id := range uint64(2 * maxCount) {
+		trackCredential(1+id, 1)
+	}
+	trackCredential(validID, math.MaxInt64)
+	if ids := verifier.ListOutdatedCredentials(maxCount); !slices.Equal(ids, []uint64{validID}) {
+		t.Errorf("the outdated credentials are %v, expected only %d", ids, validID)
 	}
 }

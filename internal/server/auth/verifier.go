@@ -110,16 +110,19 @@ func (v *Verifier) TrackConnection(ctx context.Context, latest *atomic.Pointer[m
 }
 
 // ListOutdatedCredentials returns up to maxCount IDs that are in use with a token of an earlier generation than the signing one.
+// Revoked and expired tokens do not count toward maxCount.
 func (v *Verifier) ListOutdatedCredentials(maxCount int) (ids []uint64) {
 	ring := v.authority.ring.Load()
 	if GetPhase(ring.step) != PhaseOverlapping {
 		return nil
 	}
+	now := max(v.authority.GetTime().UnixNano(), v.deletedExpireTime.Load())
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	addIfOutdated := func(credential *meridianv1.Credential) {
 		_, isRevoked := v.revoked[credential.Id]
-		isOutdated := credential.KeyGeneration < ring.getSigningKeys().generation && credential.Role != meridianv1.Role_ROLE_JOIN && !isRevoked
+		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= now
+		isOutdated := credential.KeyGeneration < ring.getSigningKeys().generation && credential.Role != meridianv1.Role_ROLE_JOIN && !isRevoked && !isExpired
 		if isOutdated && len(ids) < maxCount && !slices.Contains(ids, credential.Id) {
 			ids = append(ids, credential.Id)
 		}
