@@ -8,4 +8,4 @@ An independent tester (a model) of the environment made writes of that file fail
 
 **Cost.** A node now exits on an error that might have passed. The wait for space on a file system that copies on write remains.
 
-**Tests.** `TestFailedWriteOfTheLineagesReplacesTheFileOrStopsTheNode`. `TestNewLineageRecoversOnlyOnceItsPeersHaveSavedIt` expected the endless retry for a path that is a directory. It now expects the exit, restarts the peers, and keeps its other assertions.
+**Tests.** `TestFailedWriteOfTheLineagesReplacesTheFileOrStopsTheNode`. `TestNewLineageRecoversOnlyOnceItsPeersHaveSavedIt` expected the endless retry for a path that is a directory. `TestNodeThatCannotRecordAPeersLineageExits` now covers that path, and the former [injects ENOSPC instead](lineage-test-lost-its-property.md).
