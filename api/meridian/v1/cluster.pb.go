@@ -90,8 +90,10 @@ type PeerAddresses struct {
 	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// In a response, the records that changed after that version, if there are any.
 	TopologyChanges *Topology `protobuf:"bytes,3,opt,name=topology_changes,json=topologyChanges,proto3" json:"topology_changes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a request, says that topology_changes needs no credentials. Such changes must not be merged.
+	OmitsCredentials bool `protobuf:"varint,4,opt,name=omits_credentials,json=omitsCredentials,proto3" json:"omits_credentials,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerAddresses) Reset() {
@@ -143,6 +145,13 @@ func (x *PeerAddresses) GetTopologyChanges() *Topology {
 		return x.TopologyChanges
 	}
 	return nil
+}
+
+func (x *PeerAddresses) GetOmitsCredentials() bool {
+	if x != nil {
+		return x.OmitsCredentials
+	}
+	return false
 }
 
 type PeerAddress struct {
@@ -1864,11 +1873,12 @@ var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\xb4\x01\n" +
+	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\xe1\x01\n" +
 	"\rPeerAddresses\x126\n" +
 	"\taddresses\x18\x01 \x03(\v2\x18.meridian.v1.PeerAddressR\taddresses\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12@\n" +
-	"\x10topology_changes\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\x0ftopologyChanges\"R\n" +
+	"\x10topology_changes\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\x0ftopologyChanges\x12+\n" +
+	"\x11omits_credentials\x18\x04 \x01(\bR\x10omitsCredentials\"R\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x15\n" +

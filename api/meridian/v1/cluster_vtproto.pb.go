@@ -27,6 +27,7 @@ func (m *PeerAddresses) CloneVT() *PeerAddresses {
 	r := new(PeerAddresses)
 	r.TopologyVersion = m.TopologyVersion
 	r.TopologyChanges = m.TopologyChanges.CloneVT()
+	r.OmitsCredentials = m.OmitsCredentials
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]*PeerAddress, len(rhs))
 		for k, v := range rhs {
@@ -666,6 +667,9 @@ func (this *PeerAddresses) EqualVT(that *PeerAddresses) bool {
 		return false
 	}
 	if !this.TopologyChanges.EqualVT(that.TopologyChanges) {
+		return false
+	}
+	if this.OmitsCredentials != that.OmitsCredentials {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1497,6 +1501,16 @@ func (m *PeerAddresses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsCredentials {
+		i--
+		if m.OmitsCredentials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.TopologyChanges != nil {
 		size, err := m.TopologyChanges.MarshalToSizedBufferVT(dAtA[:i])
@@ -3105,6 +3119,9 @@ func (m *PeerAddresses) SizeVT() (n int) {
 		l = m.TopologyChanges.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OmitsCredentials {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3799,6 +3816,26 @@ func (m *PeerAddresses) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCredentials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCredentials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,7 +101,9 @@ func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string
 	if p.hasJoined {
 		return addresses, err
 	}
-	p.askSeeds(ctx, p.listContacts(p.cached), &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version}, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {
+	// The credentials may be too large for addressLookupTimeout.
+	request := &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version, OmitsCredentials: true}
+	p.askSeeds(ctx, p.listContacts(p.cached), request, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {
 		if response.TopologyChanges != nil {
 			addAddress(response.TopologyChanges)
 		}

@@ -90,6 +90,9 @@ func (s *adminService) ExchangePeerAddresses(ctx context.Context, request *merid
 	response := s.addresses.list()
 	if state := s.agent.State(); state.Version > request.TopologyVersion {
 		response.TopologyChanges = state.GetChanges(request.TopologyVersion)
+		if request.OmitsCredentials {
+			response.TopologyChanges.Credentials = nil
+		}
 	}
 	return response, nil
 }
