@@ -11,6 +11,8 @@ such as one stack and one payment, and ignored every other effect. What matched 
 | Defer everything but fills and plain mints | Not built. Most of an incident would be left to be settled by hand. |
 | **Summarize what each party gives and gets, and act only if a rule covers all of it** | Chosen. A gift is a rule too, and the default is a deferral. Exchanges need no rule of their own: their escrow acts for the issuer. |
 
+The first version summarized only the costs of a rule's own accounts, and [missed the rest](../bugs/correction-ignored-other-accounts.md). Each effect of each account is now a term, and each rule lists the terms that it allows.
+
 Money is reversed by each wallet's net change, so a counterpayment, a tax and a fee's recipient need no case. A craft's payment to an account was documented as not refunded. It is now reversed, since deferring it
 would have stopped every craft at a facility that charges a fee. A trade's payment to a third account counts as a fee only below the seller's proceeds, because a larger one is more likely another deal.
 

@@ -55,14 +55,24 @@ type planChecker struct {
 	unchecked map[ID][]*Reversal
 	// selected has the faulty mints outside the reversed crafts, and applied the net changes of the ticket's earlier corrections.
 	selected, applied assetTotals
+	// burnedStacks has the stacks that the steps burn from. The value is true from a stack's faulty mint until another is merged into it.
+	burnedStacks map[uint64]bool
+	// upgrades has, for such a stack, the transaction that has set its attributes at a cost.
+	upgrades map[uint64]uint64
 }
 
 // checkPlan reads the feed up to the position of plan, which is its timestamp and lastTransactionID. It fails unless
 //   - each reversal takes only what its transaction gave, at most once, and returns the same share of what was given for it,
+//   - no reversed transaction has an effect that its rule does not cover, and no burned stack has a paid upgrade,
 //   - each account's step and earlier corrections are the sum of its reversals, and
 //   - the burns are within the units that the balances state.
 func checkPlan(ctx context.Context, ledger *client.Client, plan *Plan, lastTransactionID uint64) error {
-	c := planChecker{plan: plan, unchecked: map[ID][]*Reversal{}, selected: assetTotals{}, applied: assetTotals{}}
+	c := planChecker{plan: plan, unchecked: map[ID][]*Reversal{}, selected: assetTotals{}, applied: assetTotals{}, burnedStacks: map[uint64]bool{}, upgrades: map[uint64]uint64{}}
+	for _, step := range plan.Steps {
+		for held := range step.listHoldingQuantities() {
+			c.burnedStacks[uint64(held.itemID)] = false
+		}
+	}
 	for _, reversed := range plan.Reversals {
 		if reversed.Rule != ruleMint {
 			c.unchecked[reversed.TransactionID] = append(c.unchecked[reversed.TransactionID], reversed)
@@ -101,20 +111,24 @@ func (c *planChecker) checkRecord(record *meridianv1.TransactionRecord) error {
 	if isCraft && !slices.Contains(selection.CraftKinds, record.Kind) {
 		return fmt.Errorf("transaction %d is reversed as a craft, but has kind %s", record.TransactionId, record.Kind)
 	}
-	if !isCraft && record.Timestamp < selection.getEndTimestamp() && selection.matchesTransaction(record) {
-		c.addSelectedMints(record)
+	isSelected := record.Timestamp < selection.getEndTimestamp() && selection.matchesTransaction(record)
+	if isSelected && !isCraft {
+		c.addSelectedMints(record, slices.ContainsFunc(reversals, func(reversed *Reversal) bool { return reversed.Rule == ruleSale }))
 	}
+	c.trackUpgrades(record, isSelected)
 	if len(reversals) == 0 {
 		return nil
 	}
 	return checkReversals(record, reversals)
 }
 
-// addSelectedMints adds the mints of record to selected, for their accounts and for all. Money may also be taken where record has paid it.
-func (c *planChecker) addSelectedMints(record *meridianv1.TransactionRecord) {
-	isMinted := map[uint32]bool{}
+// addSelectedMints adds the mints of record to selected, for their accounts and for all, unless something was given for them that
+// no reversal of a sale returns. Money may also be taken where record has paid it.
+func (c *planChecker) addSelectedMints(record *meridianv1.TransactionRecord, isSale bool) {
+	isMinted, contractID := map[uint32]bool{}, findCreatedContract(record)
+	isCovered := isSale || readTransactionEvidence(record).isFreeOfCost(&c.plan.Selection)
 	for _, effect := range record.Effects {
-		if c.plan.Selection.hasMint(effect) {
+		if c.plan.Selection.hasMint(effect) && (isCovered || isContractMint(effect, contractID)) {
 			isMinted[effect.Currency] = true
 			c.selected.addInt64(getAsset(effect), effect.Quantity+effect.Amount)
 			c.selected.addInt64(asset{itemType: effect.ItemType, currency: effect.Currency}, effect.Quantity+effect.Amount)
@@ -143,6 +157,9 @@ func (c *planChecker) checkTotals() error {
 	for transactionID := range c.unchecked {
 		return fmt.Errorf("the history lacks transaction %d", transactionID)
 	}
+	for itemID, transactionID := range c.upgrades {
+		return fmt.Errorf("it burns item %d, whose attributes transaction %d has set at a cost", itemID, transactionID)
+	}
 	// unexplained becomes the reversals minus the earlier corrections and the steps.
 	unexplained := assetTotals{}
 	for _, reversed := range c.plan.Reversals {
@@ -153,7 +170,7 @@ func (c *planChecker) checkTotals() error {
 			}
 			for _, limited := range []asset{key, {itemType: key.itemType, currency: key.currency}} {
 				if c.selected.addAmount(limited, adjustment.Change); adjustment.Change.Sign() > 0 || c.selected[limited].Sign() < 0 {
-					return fmt.Errorf("the reversal of the mints of %v exceeds the selected mints", key)
+					return fmt.Errorf("the reversal of the mints of %v exceeds the selected mints for which nothing was given", key)
 				}
 			}
 		}

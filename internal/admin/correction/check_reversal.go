@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -24,17 +25,33 @@ type evidence struct {
 	money assetTotals
 	// burnCounts has the number of burns of each asset, each of which is rounded.
 	burnCounts map[asset]int64
+	// mintedMoney has the gross mints of each wallet. isRecipient has the accounts that another has sent an item.
+	mintedMoney assetTotals
+	isRecipient map[ID]bool
+	// setting is an effect that sets a claim, draw locations or an older item's attributes. unknown is one of a type that the check lacks.
+	setting, unknown *meridianv1.Effect
 }
 
 func newEvidence(kind string) *evidence {
-	return &evidence{kind, assetTotals{}, assetTotals{}, assetTotals{}, assetTotals{}, assetTotals{}, map[asset]int64{}}
+	return &evidence{
+		kind: kind, gained: assetTotals{}, lost: assetTotals{}, minted: assetTotals{}, burned: assetTotals{}, money: assetTotals{},
+		burnCounts: map[asset]int64{}, mintedMoney: assetTotals{}, isRecipient: map[ID]bool{},
+	}
 }
 
 func readTransactionEvidence(record *meridianv1.TransactionRecord) *evidence {
-	e := newEvidence(record.Kind)
+	e, isNewOrSent := newEvidence(record.Kind), map[uint64]bool{}
+	for _, effect := range record.Effects {
+		if effect.Type == itemMinted || effect.Type == itemSent || effect.Type == itemSplitCreated {
+			isNewOrSent[effect.ItemId] = true
+		}
+	}
 	for _, effect := range record.Effects {
 		switch key := getAsset(effect); effect.Type {
-		case moneyMinted, meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED:
+		case moneyMinted:
+			e.money.addInt64(key, effect.Amount)
+			e.mintedMoney.addInt64(key, effect.Amount)
+		case moneyReceived:
 			e.money.addInt64(key, effect.Amount)
 		case moneyBurned, moneySent:
 			e.money.addInt64(key, -effect.Amount)
@@ -49,8 +66,17 @@ func readTransactionEvidence(record *meridianv1.TransactionRecord) *evidence {
 			if effect.Counterparty != effect.Account {
 				e.lost.addInt64(key, effect.Quantity)
 				e.gained.addInt64(asset{account: ID(effect.Counterparty), itemType: effect.ItemType}, effect.Quantity)
+				e.isRecipient[ID(effect.Counterparty)] = true
 			}
+		case itemAttributesSet:
+			if !isNewOrSent[effect.ItemId] && record.Kind != kindCourierAcceptance {
+				e.setting = effect
+			}
+		case claimSet, drawLocationsSet:
+			e.setting = effect
+		case itemReceived, itemSplitCreated, itemMoved, itemMerged, leaseGranted, leaseExtended, leaseReturned:
 		default:
+			e.unknown = effect
 		}
 	}
 	return e
@@ -136,13 +162,13 @@ func (e *evidence) checkReversal(reversed *Reversal, isCraft bool) error {
 	case reversed.Rule == ruleGift && isCraft:
 		return nil
 	case reversed.Rule == ruleGift:
-		return e.checkNothingWasGiven(taken)
+		return cmp.Or(e.checkNothingWasGiven(taken), e.checkGiftEffects(returned))
 	case reversed.Share == nil || reversed.Share.Sign() <= 0 || reversed.Share.Cmp(big.NewRat(1, 1)) > 0:
 		return fmt.Errorf("its share is %v, expected above 0 and at most 1", reversed.Share)
 	case reversed.Rule == ruleSale:
-		return errors.Join(e.checkSoldUnits(taken, reversed.Share), e.checkMoney(money, reversed.Share))
+		return errors.Join(e.checkSoldUnits(taken, reversed.Share), e.checkSaleEffects(taken, returned), e.checkMoney(money, reversed.Share))
 	default:
-		return errors.Join(e.checkCraftedUnits(taken, returned, reversed.Share), e.checkMoney(money, reversed.Share))
+		return errors.Join(e.checkCraftedUnits(taken, returned, reversed.Share), e.checkCraftEffects(), e.checkMoney(money, reversed.Share))
 	}
 }
 
@@ -188,19 +214,13 @@ func (e *evidence) checkSoldUnits(taken assetTotals, share *big.Rat) error {
 		return fmt.Errorf("it takes %d assets, expected one", len(taken))
 	}
 	for sold, quantity := range taken {
-		netGains := assetTotals{}
-		for key, gained := range e.gained {
-			netGains.addAmount(key, gained)
-		}
-		for key, lost := range e.lost {
-			netGains.addAmount(key, new(big.Rat).Neg(lost))
-		}
+		netGains := e.computeNetUnits()
 		for key, gain := range netGains {
 			if key.account == sold.account && key != sold && gain.Sign() != 0 {
 				return fmt.Errorf("its price is also for %v", key)
 			}
 		}
-		if expected := new(big.Rat).Mul(netGains[sold], share); quantity.Cmp(expected) != 0 {
+		if expected := new(big.Rat).Mul(netGains.getTotal(sold), share); quantity.Cmp(expected) != 0 {
 			return fmt.Errorf("it takes %s of %v, and refunds %s", quantity.RatString(), sold, expected.RatString())
 		}
 	}

@@ -73,6 +73,12 @@ func TestCorrections(t *testing.T) {
 		"a container above the item limit is emptied":          checkLargeContainerIsEmptied,
 		"orders of over 2^63 units are cancelled together":     checkLargeOrdersAreTraced,
 		"cancelled orders deliver their own units":             checkCancelledOrdersKeepTheirUnits,
+		"a mint at any account's cost is deferred":             checkMintsWithACostAreDeferred,
+		"a transfer with any other effect is no gift":          checkIndirectTradesAreDeferred,
+		"an upgrade at any account's cost is deferred":         checkUpgradesWithACostAreDeferred,
+		"gifts and sales of new mints are reversed":            checkGiftsAndMintedSalesAreReversed,
+		"a hashed item list undoes no other correction":        checkItemListUndoesNoCorrection,
+		"a ticket from before the start refuses the second":    checkEarlierTicketRefusesSecond,
 		"the check refuses each wrong plan":                    checkWrongPlansAreRefused,
 	} {
 		index += 10

@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -158,6 +159,17 @@ func (w *testWorld) registerTicket(ticket string, selection Selection) {
 	registered, err := newTrace(w.operator, ticket, selection)
 	w.requireNoError(err)
 	w.requireNoError((&applier{trace: registered}).registerSelection(w.Context()))
+}
+
+// applyItemListTicket corrects an incident of account whose list of items is stored as a hash. Its only other flag selects reason 0.
+func (w *testWorld) applyItemListTicket(account uint64, startTimestamp int64) {
+	const itemType = 100_000
+	loot := client.NewLoot(client.Party{Account: account}, slices.Repeat([]client.Stack{{Type: itemType, Quantity: 1}}, maxStoredItemCount+1)...)
+	selection := Selection{StartTimestamp: startTimestamp, Reasons: []uint32{0}, CraftKinds: []string{"craft"}}
+	for _, itemID := range w.call(loot.Request()).Action.CreatedItemIds {
+		selection.ItemIDs = append(selection.ItemIDs, ID(itemID))
+	}
+	w.applyPlan(w.createPlan(fmt.Sprint("item-list-", account), selection))
 }
 
 // closeOrders returns once none of accounts has an open order or a payable.

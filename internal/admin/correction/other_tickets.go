@@ -35,7 +35,7 @@ type remainder struct{ faultyQuantity, quantity int64 }
 // conversion describes a transaction that mints, and that has a ticket's inputs or mints.
 type conversion struct {
 	// isExclusive is true for a craft whose clean inputs the ticket restores. A sale to a vendor charges back only the ticket's share.
-	isExclusive, isVendorSale, hasSelectedMint bool
+	isExclusive, isVendorSale, hasSelectedMint, hasInputs bool
 }
 
 func (c conversion) excludes(other conversion) bool {
@@ -69,7 +69,7 @@ func (t *trace) divideHolding(source *holding, quantity int64, key claimKey) hol
 func (e *stackEdit) claimConversion() {
 	if e.isSelected || slices.ContainsFunc(e.inputs, hasFaultyUnits) && slices.ContainsFunc(e.record.Effects, isMint) {
 		isVendorSale := e.craftOrigin != nil && e.craftOrigin.craft.isVendorSale
-		e.trace.conversions[getConversionKey(e.record)] = conversion{e.craftOrigin != nil && !isVendorSale, isVendorSale, e.isSelected}
+		e.trace.conversions[getConversionKey(e.record)] = conversion{e.craftOrigin != nil && !isVendorSale, isVendorSale, e.isSelected, len(e.inputs) > 0}
 	}
 }
 
@@ -81,35 +81,22 @@ func (t *trace) findConflictReason(key claimKey) string {
 	return ""
 }
 
-// recordTicket keeps the selection of a registration, or of a correction whose registration precedes the trace.
-func (t *trace) recordTicket(stored metadata, isRegistration bool) {
-	if stored.Ticket == t.ticket {
-		own := t.selection.makeStoredSelection()
-		t.isRegistered = t.isRegistered || stored.Selection.includes(&own)
-	} else if isRegistration || t.otherTraces[stored.Ticket] == nil {
-		selection := stored.Selection.Selection
-		if stored.Selection.HasItemHash {
-			// The list is unknown, so any item may be faulty.
-			selection.ItemIDs, selection.Currencies = nil, nil
-		}
-		t.otherTraces[stored.Ticket] = newEmptyTrace(t.ledger, stored.Ticket, selection)
-		t.otherTraces[stored.Ticket].isAuxiliary = true
-	}
-}
-
 // checkOtherTickets fails if another ticket shares a claim. If this selection is registered too, neither ticket can be widened to
 // both, so it repeats the trace with the units of those claims deferred.
 func (t *trace) checkOtherTickets(ctx context.Context) error {
-	for len(t.otherTraces) > 0 {
+	for {
+		if err := t.loadEarlierTickets(ctx); err != nil || len(t.otherTraces) == 0 {
+			return err
+		}
 		conflicts, err := t.findConflicts(ctx)
 		if err != nil {
 			return err
 		}
 		maps.DeleteFunc(conflicts, func(key claimKey, _ tickets.ID) bool { return t.conflicts[key] != "" })
 		if len(conflicts) == 0 {
-			break
+			return nil
 		}
-		if !t.isRegistered {
+		if len(t.ownPositions) == 0 {
 			first := slices.MinFunc(slices.Collect(maps.Keys(conflicts)), func(left, right claimKey) int { return left.position.compare(right.position) })
 			return fmt.Errorf("transaction %d divides or converts faulty units of this selection and of ticket %q: widen the flags of that ticket to both incidents, and use it instead",
 				first.position.transactionID, conflicts[first])
@@ -121,25 +108,24 @@ func (t *trace) checkOtherTickets(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
 }
 
 // findConflicts brings the other traces to the present, and returns a ticket for each claim that is shared.
 func (t *trace) findConflicts(ctx context.Context) (map[claimKey]tickets.ID, error) {
 	conflicts, unclaimedQuantities := map[claimKey]tickets.ID{}, map[claimKey]int64{}
+	if err := t.catchUpOtherTraces(ctx); err != nil {
+		return nil, err
+	}
 	for _, ticket := range slices.Sorted(maps.Keys(t.otherTraces)) {
-		other := t.otherTraces[ticket]
-		if err := other.catchUp(ctx, func(int64) {}); err != nil {
-			return nil, fmt.Errorf("trace ticket %q for shared units: %w", ticket, err)
-		}
+		other, priorityEnd := t.otherTraces[ticket], t.findPriorityEnd(ticket)
 		for key, claimed := range other.conversions {
-			if own, isShared := t.conversions[key]; isShared && (own.excludes(claimed) || claimed.excludes(own)) {
+			if own, isShared := t.conversions[key]; isShared && key.position.isAfter(priorityEnd) && (own.excludes(claimed) || claimed.excludes(own)) {
 				conflicts[key] = ticket
 			}
 		}
 		for key, claimed := range other.remainders {
 			own, isShared := t.remainders[key]
-			if !isShared {
+			if !isShared || !key.position.isAfter(priorityEnd) {
 				continue
 			}
 			unclaimed, isKnown := unclaimedQuantities[key]

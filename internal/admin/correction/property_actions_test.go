@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -318,4 +319,61 @@ func (h *randomHistory) shipByCourier() {
 		h.mergeInto(ownStack, stack)
 	}
 	h.commitStep(contract.NewCourierCancellation(courier, open), nil)
+}
+
+// mintAtThirdAccountCost mints a ship or money outside the craft kinds, for which another account burns the same value.
+func (h *randomHistory) mintAtThirdAccountCost() {
+	stack := h.drawStack(0)
+	if stack == nil {
+		return
+	}
+	payer := stack.account
+	recipient := h.drawOtherPlayer(payer)
+	purchase := newTransaction(recipient, "shop").SetReason(h.drawFaultyReason())
+	if h.random.IntN(2) == 0 {
+		h.allowDeferral(h.mintStacks(purchase.BurnMoney(payer, 1, unitValues[shipType]), recipient, true, client.Stack{Type: shipType, Quantity: 1})...)
+		return
+	}
+	sold := stack.removeUnits(h.drawQuantity(stack))
+	h.call(purchase.BurnItem(payer, stack.id, sold.quantity).MintMoney(recipient, 1, sold.getValue()).Request())
+	h.allowDeferral(sold)
+}
+
+// tradeIndirectly sends a stack for a claim, for minted money, for a minted item, or for a stack that a third account sends.
+func (h *randomHistory) tradeIndirectly() {
+	stack, other := h.drawStack(0), h.drawStack(0)
+	if stack == nil {
+		return
+	}
+	sender, recipient := stack.account, h.drawOtherPlayer(stack.account)
+	trade := newTransaction(sender, "trade").MoveItem(sender, stack.id, client.Destination{Account: recipient})
+	var mintedStacks []client.Stack
+	switch variant := h.random.IntN(4); {
+	case variant == 0:
+		trade.MintMoney(sender, 1, stack.getValue())
+	case variant == 1:
+		mintedStacks = []client.Stack{{Type: ammunitionType, Quantity: stack.getValue()}}
+	case variant == 2 && other.account != sender:
+		otherOwner := other.account
+		other.account = h.drawOtherPlayer(otherOwner)
+		trade.MoveItem(otherOwner, other.id, client.Destination{Account: other.account})
+		h.allowDeferral(other)
+	default:
+		trade.SetClaim(h.feeRecipient, stack.id, sender)
+	}
+	h.mintStacks(trade, sender, false, mintedStacks...)
+	stack.account = recipient
+	h.allowDeferral(stack)
+}
+
+// upgradeShip sets the attributes of a ship in a craft kind, at the cost of any player, with or without a minted by-product.
+func (h *randomHistory) upgradeShip() {
+	ship := h.drawStack(0, shipType)
+	if ship == nil {
+		return
+	}
+	upgrade := newTransaction(ship.account, "craft").BurnMoney(h.players[h.random.IntN(len(h.players))], 1, 500).SetAttributes(ship.account, ship.id, fmt.Append(nil, "armor=", ship.id))
+	h.mintStacks(upgrade, ship.account, false, []client.Stack{{Type: ammunitionType, Quantity: 1}}[:h.random.IntN(2)]...)
+	ship.hasPaidUpgrade = ship.isFaulty()
+	h.allowDeferral(ship)
 }

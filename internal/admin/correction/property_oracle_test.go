@@ -20,6 +20,8 @@ type modelStack struct {
 	quantity, cleanQuantity int64
 	// mayBeDeferred is true if the documentation does not promise that its faulty units are burned.
 	mayBeDeferred bool
+	// hasPaidUpgrade is true if its attributes have cost something that no correction returns, so it must keep all units.
+	hasPaidUpgrade bool
 }
 
 func (s *modelStack) isFaulty() bool { return s.cleanQuantity < s.quantity }
@@ -137,6 +139,8 @@ func (o *oracle) checkUnits(after observation) {
 		missingQuantities[subject{stack.account, stack.itemType}] += stack.cleanQuantity
 		if actual := after.items[stack.id].GetQuantity(); actual > stack.cleanQuantity && !stack.mayBeDeferred && !o.mayDeferAll {
 			o.Errorf("stack %+v has %d units, expected only its clean ones", *stack, actual)
+		} else if stack.hasPaidUpgrade && actual < stack.quantity {
+			o.Errorf("stack %+v has %d units, expected all", *stack, actual)
 		}
 	}
 	for id, item := range after.items {

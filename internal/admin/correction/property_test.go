@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random and the arbitrary histories")
-	seedCount = flag.Uint64("seed-count", 64, "the number of random histories, and eight times that of the arbitrary ones")
+	seedCount = flag.Uint64("seed-count", 88, "the number of random histories, and eight times that of the arbitrary ones")
 )
 
 // randomActions has the actions by name. Each history has the first line of profiles, and a further one.
@@ -26,18 +26,23 @@ var randomActions = map[string]func(*randomHistory){
 	"container": (*randomHistory).sellLoadedShip, "book": (*randomHistory).tradeInBook, "exchange": (*randomHistory).offerExchange,
 	"vendor": (*randomHistory).sellToVendor, "bundle": (*randomHistory).sellBundleToVendor, "overpayment": (*randomHistory).sellToFaultyVendor,
 	"purchase": (*randomHistory).buyFromFaultyVendor, "craft": (*randomHistory).craftItems, "job": (*randomHistory).runJob,
-	"courier": (*randomHistory).shipByCourier,
+	"courier": (*randomHistory).shipByCourier, "third-account-payment": (*randomHistory).mintAtThirdAccountCost,
+	"indirect-trade": (*randomHistory).tradeIndirectly, "upgrade": (*randomHistory).upgradeShip,
 }
 
 // profiles keeps most histories to a few kinds of action, since each further kind widens the oracle's bounds. "incidents" adds a
-// second ticket, and "*" a random half of all actions.
+// second ticket, "later-incident" one that starts after the registration of the first, "item-list" an unrelated one at the end, and "*" a random half of all actions.
 var profiles = []string{
 	"loot sale merge",
 	"incidents merge sale", "incidents overpayment", "job job consumption", "bundle", "overpayment", "courier", "counterpayment", "container", "book",
 	"*", "*", "incidents *", "incidents *", "incidents *",
+	"third-account-payment", "indirect-trade", "upgrade", "item-list craft overpayment", "item-list *", "later-incident craft", "later-incident *",
 }
 
 const randomActionCount = 40
+
+// seedsPerCluster bounds the number of earlier tickets that each plan traces.
+const seedsPerCluster = 22
 
 // randomHistory has its own accounts and tickets. Only two players get faulty mints and gifts, so the bounds of the others are narrow.
 type randomHistory struct {
@@ -48,25 +53,52 @@ type randomHistory struct {
 	actionNames          []string
 	// selections has one element for each ticket.
 	selections []Selection
+	// faultyReasons has the reasons of new faulty mints. startTimestamp precedes the clean grants.
+	faultyReasons  []uint32
+	startTimestamp int64
 }
 
 func TestCorrectionOfRandomHistories(t *testing.T) {
-	world := startWorld(t)
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		profile := profiles[seed%uint64(len(profiles))]
-		t.Run(fmt.Sprintf("seed %d %s", seed, profile), func(t *testing.T) {
-			h := startRandomHistory(&testWorld{t, world.cluster, world.operator}, seed, profile)
-			if h.runActions(); h.random.IntN(3) == 0 {
-				h.correctIncidents(false)
-				// Units that two registered tickets come to share are deferred.
-				h.mayDeferAll = len(h.selections) > 1
-				h.mayKeepGain = h.mayKeepGain || h.mayDeferAll
-				h.runActions()
+	endSeed := *firstSeed + *seedCount
+	for startSeed := *firstSeed; startSeed < endSeed; startSeed += seedsPerCluster {
+		t.Run(fmt.Sprint("from seed ", startSeed), func(t *testing.T) {
+			world := startWorld(t)
+			for seed := startSeed; seed < min(startSeed+seedsPerCluster, endSeed); seed++ {
+				profile := profiles[seed%uint64(len(profiles))]
+				t.Run(fmt.Sprintf("seed %d %s", seed, profile), func(t *testing.T) {
+					startRandomHistory(&testWorld{t, world.cluster, world.operator}, seed, profile).runProfile(profile)
+				})
 			}
-			h.correctIncidents(slices.Contains(h.actionNames, "book"))
+			world.auditSupply()
 		})
 	}
-	world.auditSupply()
+}
+
+func (h *randomHistory) runProfile(profile string) {
+	if h.runActions(); strings.Contains(profile, "later-incident") {
+		h.startLaterIncident()
+		h.runActions()
+	} else if h.random.IntN(3) == 0 {
+		h.correctIncidents(false)
+		// Units that two registered tickets come to share are deferred.
+		h.mayDeferAll = len(h.selections) > 1
+		h.mayKeepGain = h.mayKeepGain || h.mayDeferAll
+		h.runActions()
+	}
+	if h.correctIncidents(slices.Contains(h.actionNames, "book")); strings.Contains(profile, "item-list") {
+		h.applyItemListTicket(h.players[0], h.startTimestamp)
+		h.correctIncidents(false)
+	}
+}
+
+func (h *randomHistory) getTicket(index int) string { return fmt.Sprintf("%d-%d", h.escrow, index) }
+
+// startLaterIncident registers the first ticket with all its units still due, and adds a selection that starts afterwards.
+func (h *randomHistory) startLaterIncident() {
+	h.registerTicket(h.getTicket(0), h.selections[0])
+	later := h.selections[0]
+	later.StartTimestamp, later.Reasons = h.mintFunds(1, h.players[0]), []uint32{faultyReason + 1}
+	h.selections, h.faultyReasons = append(h.selections, later), later.Reasons
 }
 
 func startRandomHistory(world *testWorld, seed uint64, profile string) *randomHistory {
@@ -85,6 +117,7 @@ func startRandomHistory(world *testWorld, seed uint64, profile string) *randomHi
 		}
 	}
 	h.actionNames = slices.DeleteFunc(h.actionNames, func(name string) bool { return randomActions[name] == nil })
+	h.startTimestamp, h.faultyReasons = h.mintFunds(1, h.players[0]), []uint32{faultyReason}
 	for _, player := range h.players {
 		h.mintStacks(newTransaction(player, "grant"), player, false, client.Stack{Type: oreType, Quantity: 200}, client.Stack{Type: alloyType, Quantity: 100}, client.Stack{Type: shipType, Quantity: 1})
 	}
@@ -94,7 +127,7 @@ func startRandomHistory(world *testWorld, seed uint64, profile string) *randomHi
 	}
 	if h.selections = []Selection{selection}; strings.Contains(profile, "incidents") {
 		selection.Reasons = []uint32{faultyReason + 1}
-		h.selections = append(h.selections, selection)
+		h.selections, h.faultyReasons = append(h.selections, selection), append(h.faultyReasons, faultyReason+1)
 	}
 	return h
 }
@@ -113,11 +146,16 @@ func (h *randomHistory) correctIncidents(leavesOrder bool) {
 	if stack := h.drawStack(0, oreType); leavesOrder && stack != nil {
 		h.placeSellOrder(stack, stack.quantity)
 	}
-	for index := 0; index < len(h.selections); index++ {
-		plan, err := CreatePlan(h.Context(), h.operator, fmt.Sprintf("%d-%d", h.escrow, index), h.selections[index], func(int64) {})
+	for appliedCount := 0; appliedCount < len(h.selections); appliedCount++ {
+		index := appliedCount
+		if h.selections[len(h.selections)-1].StartTimestamp > h.selections[0].StartTimestamp {
+			// The later incident is corrected while the units of the first are due.
+			index = 1 - appliedCount
+		}
+		plan, err := CreatePlan(h.Context(), h.operator, h.getTicket(index), h.selections[index], func(int64) {})
 		if index == 1 && strings.Contains(fmt.Sprint(err), "widen the flags") {
 			h.selections[0].Reasons = slices.Concat(h.selections[0].Reasons, h.selections[1].Reasons)
-			h.selections, index = h.selections[:1], -1
+			h.selections, appliedCount = h.selections[:1], -1
 			continue
 		}
 		h.requireNoError(err)
@@ -162,8 +200,7 @@ func (h *randomHistory) drawQuantity(stack *modelStack) int64 {
 }
 
 func (h *randomHistory) drawFaultyReason() uint32 {
-	reasons := slices.Concat(h.selections[0].Reasons, h.selections[len(h.selections)-1].Reasons)
-	return reasons[h.random.IntN(len(reasons))]
+	return h.faultyReasons[h.random.IntN(len(h.faultyReasons))]
 }
 
 // mintStacks adds the mints of stacks to transaction, commits it, and returns them.

@@ -2,7 +2,6 @@ package correction
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -10,30 +9,33 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// Each rule here lists what a transaction may have, so an effect that it does not expect defers the units.
+// Each rule here is an allow-list over the terms of all parties of a transaction, so any other term defers the units.
 
 func describeMissingPrice(record *meridianv1.TransactionRecord) string {
 	return fmt.Sprintf("transaction %d of kind %s has no unit price to refund", record.TransactionId, record.Kind)
 }
 
-// hasOnlyKeys reports whether accounts has no key but first and second.
-func hasOnlyKeys(accounts map[uint64]bool, first, second uint64) bool {
-	for account := range maps.Keys(accounts) {
-		if account != first && account != second {
-			return false
+// isGift reports whether the party sender gets nothing, and no other party gives anything. Only a recipient may get a mint.
+func (x *transactionTerms) isGift(sender uint64) bool {
+	return x.hasOnlyTerms(func(listed term) bool {
+		switch listed.termType {
+		case termShipment, termItemBurn, termMoneyBurn, termPayment:
+			return listed.party == sender
+		case termItemMint, termMoneyMint:
+			return listed.party != sender && x.isRecipient[listed.party]
+		case termReceipt:
+			return listed.party != sender
+		default:
+			return listed.termType == termMintShipment
 		}
-	}
-	return true
-}
-
-// isGift reports whether nobody has given anything for sent.
-func (x *transactionTerms) isGift(sent shipment) bool {
-	sender := x.findParty(sent.sender)
-	return !x.hasCost[x.findParty(sent.recipient)] && !x.hasProceeds[sender] && hasOnlyKeys(x.losesMoney, sender, sender)
+	})
 }
 
 // findSoldQuantity returns the units of all shipments if they are alike and the transaction is their sale. Otherwise it returns 0.
 func (x *transactionTerms) findSoldQuantity() (quantity int64) {
+	if len(x.shipments) == 0 {
+		return 0
+	}
 	first := x.shipments[0]
 	for _, sent := range x.shipments {
 		if sent.sender != first.sender || sent.recipient != first.recipient || sent.itemType != first.itemType || sent.attributes != first.attributes ||
@@ -42,7 +44,8 @@ func (x *transactionTerms) findSoldQuantity() (quantity int64) {
 		}
 		quantity += sent.quantity
 	}
-	if !x.losesMoney[x.findParty(first.recipient)] || !x.hasOnlyPrice(x.findParty(first.sender), x.findParty(first.recipient)) {
+	seller, buyer := x.findParty(first.sender), x.findParty(first.recipient)
+	if !x.hasTerm[partyTerm{termPayment, buyer}] || !x.hasOnlyPrice(seller, buyer) {
 		return 0
 	}
 	return quantity
@@ -62,49 +65,90 @@ func (x *transactionTerms) hasOnlyPrice(seller, buyer uint64) bool {
 			proceedsBeyondFees.Sub(proceedsBeyondFees, payment.amount)
 		}
 	}
-	return proceedsBeyondFees.Sign() > 0 && hasOnlyKeys(x.losesMoney, seller, buyer) && !x.hasConversion && !x.hasOtherChange
+	return proceedsBeyondFees.Sign() > 0 && x.hasOnlyTerms(func(listed term) bool {
+		switch listed.termType {
+		case termShipment, termMintShipment, termReceipt:
+			return true
+		case termPayment, termMoneyBurn:
+			return listed.party == seller || listed.party == buyer
+		default:
+			return listed.termType == termItemMint && x.recipients[listed.itemID] != 0
+		}
+	})
 }
 
 // findCraftDeferralReason returns "" if the reversal of the burns, mints and payments of a craft undoes all that its parties have exchanged.
 func (x *transactionTerms) findCraftDeferralReason() string {
-	record := x.record
-	// A job's tools return to their owner.
-	isJob := record.Kind == kindJobStart || record.Kind == kindJobDelivery
-	isForeignPayment := func(payment moneyChange) bool {
-		return payment.amount.Sign() < 0 && !x.hasOutput[payment.account] && (record.Kind != kindJobStart || payment.account != record.Actor)
+	movesMoney := x.hasTermType(termPayment, termMoneyMint)
+	for _, listed := range x.terms {
+		if cause := x.findCraftDeferralCause(listed, movesMoney); cause != "" {
+			return fmt.Sprintf("transaction %d of kind %s is a craft that also %s", x.record.TransactionId, x.record.Kind, cause)
+		}
 	}
-	var cause string
-	switch {
-	case !isJob && slices.ContainsFunc(x.shipments, func(sent shipment) bool { return !sent.isMinted }):
+	return ""
+}
+
+// findCraftDeferralCause returns "" if a craft may have the term listed.
+func (x *transactionTerms) findCraftDeferralCause(listed term, movesMoney bool) (cause string) {
+	isAllowed, isJobStart := false, x.record.Kind == kindJobStart
+	switch listed.termType {
+	case termItemMint, termMoneyMint, termItemBurn, termMoneyBurn, termMintShipment, termReceipt:
+		isAllowed = true
+	case termShipment:
+		// A job's tools go to the account that gets the contract item, and return from the one that burns it.
 		cause = "sends items to another account"
-	case slices.ContainsFunc(x.payments, isForeignPayment):
+		isAllowed = isJobStart && x.hasTerm[partyTerm{termItemMint, listed.recipient}] || x.record.Kind == kindJobDelivery && x.hasTerm[partyTerm{termItemBurn, listed.party}]
+	case termPayment:
 		cause = "has a payment by an account that gets no output"
-	case x.hasOtherChange && (len(x.payments) > 0 || hasEffect(record, moneyMinted)):
-		cause = "sets a claim or attributes, which its money may be for"
+		isAllowed = x.hasTerm[partyTerm{termItemMint, listed.party}] || x.hasTerm[partyTerm{termMoneyMint, listed.party}] || isJobStart && listed.party == x.record.Actor
+	case termSetting:
+		cause, isAllowed = "sets a claim or attributes, which its money may be for", !movesMoney
 	default:
+		cause = "has an effect that no rule covers"
+	}
+	if isAllowed {
 		return ""
 	}
-	return fmt.Sprintf("transaction %d of kind %s is a craft that also %s", record.TransactionId, record.Kind, cause)
+	return cause
 }
 
-// findMintDeferralReason returns "" if the account of mint has given nothing for it, in a transaction that is no craft.
-func (x *transactionTerms) findMintDeferralReason(mint *meridianv1.Effect) string {
-	record, hasCost := x.record, x.hasNetCost[mint.Account] || mint.Type == moneyMinted && x.hasCost[mint.Account]
-	if record.Kind != kindJobDelivery && (!hasCost || findCreatedContract(record) != 0) {
-		return ""
-	}
-	return fmt.Sprintf("account %d has given items or money for the mint of transaction %d; to return those, add %s to --craft-kind", mint.Account, record.TransactionId, record.Kind)
+// hasOnlyMints reports whether the transaction only mints, and sends what it has minted.
+func (x *transactionTerms) hasOnlyMints() bool {
+	return x.hasOnlyTerms(func(listed term) bool {
+		return listed.termType == termItemMint || listed.termType == termMoneyMint || listed.termType == termMintShipment
+	})
 }
 
-// isFreeMoney reports whether each change in currency is a share of the transaction's mints, for which its account has given nothing.
-func (x *transactionTerms) isFreeMoney(currency uint32) bool {
-	hasCost := func(change moneyChange) bool { return change.currency == currency && x.hasNetCost[change.account] }
-	// A payment is no tax if its account has got something else for it.
-	hasBought := func(payment moneyChange) bool {
-		return payment.amount.Sign() < 0 && (x.hasNetCost[payment.account] || x.hasProceeds[payment.account] || x.hasOtherChange)
+// isPlainMint reports whether nobody has given anything for the mints, apart from a price that the reversal of their sale returns, and
+// from a tax: a payment or a burn out of the payer's own mint of a currency that selection has.
+func (x *transactionTerms) isPlainMint(selection *Selection) bool {
+	switch {
+	case x.record.Kind == kindJobDelivery || x.escrow != 0:
+		return false
+	case x.hasOnlyMints():
+		return true
+	case x.hasTermType(termMintShipment):
+		return !x.hasTermType(termShipment) && x.findSoldQuantity() > 0
 	}
-	return x.record.Kind != kindJobDelivery && x.escrow == 0 && !slices.ContainsFunc(x.moneyChanges, hasCost) && !slices.ContainsFunc(x.payments, hasBought) &&
-		!slices.ContainsFunc(x.record.Effects, func(effect *meridianv1.Effect) bool {
-			return effect.Type == moneyMinted && effect.Currency == currency && x.hasNetCost[effect.Account]
-		})
+	return !slices.ContainsFunc(x.moneyChanges, func(change moneyChange) bool { return change.amount.Sign() < 0 }) && x.hasOnlyTerms(func(listed term) bool {
+		switch listed.termType {
+		case termItemMint, termMoneyMint, termReceipt:
+			return true
+		case termPayment, termMoneyBurn:
+			return selection.hasCurrency(listed.currency) && x.hasTerm[partyTerm{termMoneyMint, listed.party}]
+		default:
+			return false
+		}
+	})
+}
+
+// hasOnlyFreeUpgrades reports whether the transaction only sets attributes and mints, so that nobody has given anything for the attributes.
+func (x *transactionTerms) hasOnlyFreeUpgrades() bool {
+	return !hasEffect(x.record, claimSet) && !hasEffect(x.record, drawLocationsSet) && x.hasOnlyTerms(func(listed term) bool {
+		return listed.termType == termSetting || listed.termType == termItemMint || listed.termType == termMoneyMint || listed.termType == termMintShipment
+	})
+}
+
+func describeMintCost(record *meridianv1.TransactionRecord) string {
+	return fmt.Sprintf("an account may have given something for the mints of transaction %d; to return its items and money, add %s to --craft-kind", record.TransactionId, record.Kind)
 }

@@ -30,6 +30,8 @@ type Selection struct {
 	Currencies []uint32 `json:"currencies,omitempty"`
 	// CraftKinds are the kinds of the transactions that turn what they burn into what they mint. In any other, burned units are consumed.
 	CraftKinds []string `json:"craft_kinds"`
+	// hasUnknownItemIDs is true if ItemIDs is the hash of another ticket's list. Any item ID then meets it.
+	hasUnknownItemIDs bool
 }
 
 // ID is a 64-bit identifier that JSON holds as a string.
@@ -99,9 +101,13 @@ func (s *Selection) hasMoney() bool {
 // hasMint reports whether effect is a faulty mint, given that its transaction is selected.
 func (s *Selection) hasMint(effect *meridianv1.Effect) bool {
 	if effect.Type == itemMinted {
-		return s.hasItems() && allows(s.ItemIDs, ID(effect.ItemId)) && allows(s.ItemTypes, effect.ItemType)
+		return s.hasItems() && (s.hasUnknownItemIDs || allows(s.ItemIDs, ID(effect.ItemId))) && allows(s.ItemTypes, effect.ItemType)
 	}
-	return effect.Type == moneyMinted && s.hasMoney() && allows(s.Currencies, effect.Currency)
+	return effect.Type == moneyMinted && s.hasCurrency(effect.Currency)
+}
+
+func (s *Selection) hasCurrency(currency uint32) bool {
+	return s.hasMoney() && allows(s.Currencies, currency)
 }
 
 // maxStoredItemCount keeps a storedSelection within the metadata of a transaction.

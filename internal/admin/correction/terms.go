@@ -2,7 +2,6 @@ package correction
 
 import (
 	"cmp"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -38,6 +37,35 @@ type shipment struct {
 	isMinted                  bool
 }
 
+// termType classifies a term. Its zero value is in no rule's allow-list, so an effect type that readEffectTerm lacks defers the units.
+type termType uint8
+
+const (
+	termUnknown termType = iota
+	// The party of a mint is the one that has it at the end of the transaction.
+	termItemMint
+	termMoneyMint
+	termItemBurn
+	termMoneyBurn
+	// The party of a shipment is its sender. termMintShipment sends a stack that has only units that the transaction has minted.
+	termShipment
+	termMintShipment
+	// termPayment and termReceipt are the net payments of a party.
+	termPayment
+	termReceipt
+	// termSetting sets a claim, draw locations, or the attributes of an item that the transaction neither mints nor sends.
+	termSetting
+)
+
+// term is one thing that a party gives or gets in a transaction.
+type term struct {
+	termType termType
+	party    uint64
+	// recipient is set for a shipment, itemID for an item mint, and currency for money.
+	recipient, itemID uint64
+	currency          uint32
+}
+
 // transactionTerms is what each party of a transaction gives and gets, whether it is faulty or not.
 type transactionTerms struct {
 	contractRoles
@@ -45,16 +73,19 @@ type transactionTerms struct {
 	shipments []shipment
 	// payments has the net payments, and moneyChanges those with the mints and burns.
 	payments, moneyChanges []moneyChange
-	// hasCost has the parties that lose money, burn an item or send one that the transaction has not minted. losesMoney has the first of these.
-	hasCost, losesMoney map[uint64]bool
-	// hasNetCost is hasCost without the money that the transaction's own mints cover, such as the tax on a bounty.
-	hasNetCost map[uint64]bool
-	// hasProceeds has the parties that another has sent an item or money. hasOutput has those that end with a mint.
-	hasProceeds, hasOutput map[uint64]bool
-	// hasConversion is true if it mints money, burns an item, or mints one that it does not send.
-	hasConversion bool
-	// hasOtherChange is true if it sets a claim, or the attributes of an item that it neither mints nor sends.
-	hasOtherChange bool
+	// terms covers every effect of record that changes what an account has.
+	terms []term
+	// isMinted has the stacks with only units of this transaction's mints, and recipients the last account of each stack that is sent.
+	isMinted   map[uint64]bool
+	recipients map[uint64]uint64
+	// hasTerm indexes terms by type and party. isRecipient has the parties that get a shipment.
+	hasTerm     map[partyTerm]bool
+	isRecipient map[uint64]bool
+}
+
+type partyTerm struct {
+	termType termType
+	party    uint64
 }
 
 func hasEffect(record *meridianv1.TransactionRecord, effectType meridianv1.EffectType) bool {
@@ -66,25 +97,56 @@ func isShipment(effect *meridianv1.Effect) bool {
 }
 
 func readTerms(record *meridianv1.TransactionRecord) *transactionTerms {
-	terms := &transactionTerms{
-		contractRoles: findContractRoles(record), record: record, shipments: listShipments(record),
-		hasCost: map[uint64]bool{}, losesMoney: map[uint64]bool{}, hasProceeds: map[uint64]bool{}, hasOutput: map[uint64]bool{},
+	x := &transactionTerms{
+		contractRoles: findContractRoles(record), record: record, isMinted: findMintedStacks(record),
+		recipients: map[uint64]uint64{}, hasTerm: map[partyTerm]bool{}, isRecipient: map[uint64]bool{},
 	}
-	terms.readItemEffects()
-	terms.hasNetCost = maps.Clone(terms.hasCost)
-	terms.readMoneyEffects()
-	for _, change := range terms.moneyChanges {
-		if change.amount.Sign() < 0 {
-			terms.hasNetCost[change.account] = true
+	x.shipments = listShipments(record, x.isMinted)
+	for _, sent := range x.shipments {
+		shipped := term{termType: termShipment, party: x.findParty(sent.sender), recipient: x.findParty(sent.recipient)}
+		if x.recipients[sent.itemID], x.isRecipient[shipped.recipient] = sent.recipient, true; sent.isMinted {
+			shipped.termType = termMintShipment
+		}
+		x.addTerm(shipped)
+	}
+	for _, effect := range record.Effects {
+		if read, isTerm := x.readEffectTerm(effect); isTerm {
+			x.addTerm(read)
 		}
 	}
-	return terms
+	x.readMoneyEffects()
+	return x
+}
+
+func (x *transactionTerms) addTerm(added term) {
+	x.terms, x.hasTerm[partyTerm{added.termType, added.party}] = append(x.terms, added), true
+}
+
+// hasTermType reports whether any party has a term with one of termTypes.
+func (x *transactionTerms) hasTermType(termTypes ...termType) bool {
+	return slices.ContainsFunc(x.terms, func(listed term) bool { return slices.Contains(termTypes, listed.termType) })
+}
+
+// hasOnlyTerms reports whether isAllowed accepts every term.
+func (x *transactionTerms) hasOnlyTerms(isAllowed func(term) bool) bool {
+	return !slices.ContainsFunc(x.terms, func(listed term) bool { return !isAllowed(listed) })
+}
+
+// findMintedStacks returns the IDs of the stacks that record mints, except those that absorb another, which may have older units.
+func findMintedStacks(record *meridianv1.TransactionRecord) map[uint64]bool {
+	isMinted := map[uint64]bool{}
+	for _, effect := range record.Effects {
+		if effect.Type == itemMinted || effect.Type == itemMerged {
+			isMinted[effect.ItemId] = effect.Type == itemMinted
+		}
+	}
+	return isMinted
 }
 
 // listShipments follows each stack from its first account to its last, since a container can take it on to a third.
-func listShipments(record *meridianv1.TransactionRecord) (shipments []shipment) {
+func listShipments(record *meridianv1.TransactionRecord, isMinted map[uint64]bool) (shipments []shipment) {
 	type visit struct{ itemID, account uint64 }
-	arrivalCounts, attributes, isMinted := map[visit]int{}, map[uint64]string{}, map[uint64]bool{}
+	arrivalCounts, attributes := map[visit]int{}, map[uint64]string{}
 	for _, effect := range record.Effects {
 		switch itemID := cmp.Or(effect.RelatedItemId, effect.ItemId); {
 		case isShipment(effect):
@@ -92,20 +154,12 @@ func listShipments(record *meridianv1.TransactionRecord) (shipments []shipment) 
 			arrivalCounts[visit{itemID, effect.Counterparty}]++
 		case effect.Type == itemReceived, effect.Type == itemSplitCreated:
 			attributes[effect.ItemId] = string(effect.Attributes)
-		case effect.Type == itemMinted:
-			isMinted[effect.ItemId] = true
 		}
 	}
 	recipients := map[uint64]uint64{}
 	for visited, count := range arrivalCounts {
 		if count > 0 {
 			recipients[visited.itemID] = visited.account
-		}
-	}
-	for _, effect := range record.Effects {
-		if effect.Type == itemMerged {
-			// A minted stack that has absorbed another has older units too.
-			delete(isMinted, effect.ItemId)
 		}
 	}
 	for _, effect := range record.Effects {
@@ -117,29 +171,28 @@ func listShipments(record *meridianv1.TransactionRecord) (shipments []shipment) 
 	return shipments
 }
 
-func (x *transactionTerms) readItemEffects() {
-	recipients, isMinted := map[uint64]uint64{}, map[uint64]bool{}
-	for _, sent := range x.shipments {
-		recipients[sent.itemID], x.hasProceeds[x.findParty(sent.recipient)] = sent.recipient, true
-		if !sent.isMinted {
-			x.hasCost[x.findParty(sent.sender)] = true
-		}
-	}
-	for _, effect := range x.record.Effects {
-		switch effect.Type {
-		case itemMinted:
-			isMinted[effect.ItemId], x.hasOutput[cmp.Or(recipients[effect.ItemId], effect.Account)] = true, true
-			x.hasConversion = x.hasConversion || recipients[effect.ItemId] == 0
-		case itemBurned:
-			if effect != x.contractBurn {
-				x.hasCost[x.findParty(effect.Account)], x.hasConversion = true, true
-			}
-		case itemAttributesSet:
-			x.hasOtherChange = x.hasOtherChange || !isMinted[effect.ItemId] && recipients[effect.ItemId] == 0
-		case meridianv1.EffectType_EFFECT_TYPE_CLAIM_SET, meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:
-			x.hasOtherChange = true
-		default:
-		}
+// readEffectTerm returns the term of effect. isTerm is false if effect changes no account's assets, or is part of a shipment or a net payment.
+func (x *transactionTerms) readEffectTerm(effect *meridianv1.Effect) (read term, isTerm bool) {
+	party := x.findParty(effect.Account)
+	switch effect.Type {
+	case itemMinted:
+		return term{termType: termItemMint, party: x.findParty(cmp.Or(x.recipients[effect.ItemId], effect.Account)), itemID: effect.ItemId}, true
+	case moneyMinted:
+		return term{termType: termMoneyMint, party: party, currency: effect.Currency}, true
+	case itemBurned:
+		return term{termType: termItemBurn, party: party}, effect != x.contractBurn
+	case moneyBurned:
+		return term{termType: termMoneyBurn, party: party, currency: effect.Currency}, true
+	case itemAttributesSet:
+		// The acceptance of a courier's contract records the shipment in the contract item.
+		isContract := x.record.Kind == kindCourierAcceptance && effect.Account == x.escrow
+		return term{termType: termSetting, party: party}, !isContract && !x.isMinted[effect.ItemId] && x.recipients[effect.ItemId] == 0
+	case claimSet, drawLocationsSet:
+		return term{termType: termSetting, party: party}, true
+	case itemSent, itemReceived, itemSplit, itemSplitCreated, moneySent, moneyReceived, itemMoved, itemMerged, leaseGranted, leaseExtended, leaseReturned:
+		return term{}, false
+	default:
+		return term{termType: termUnknown, party: party}, true
 	}
 }
 
@@ -149,10 +202,8 @@ func (x *transactionTerms) readMoneyEffects() {
 		switch party := x.findParty(effect.Account); {
 		case effect.Type == moneyMinted:
 			netChanges.addAmount(party, effect.Currency, effect.Amount)
-			x.hasOutput[party], x.hasConversion = true, true
 		case effect.Type == moneyBurned:
 			netChanges.addAmount(party, effect.Currency, -effect.Amount)
-			x.hasCost[party], x.losesMoney[party] = true, true
 		case effect.Type == moneySent && !x.isCourierPayment(effect):
 			for _, amounts := range []walletAmounts{payments, netChanges} {
 				amounts.addAmount(party, effect.Currency, -effect.Amount)
@@ -162,10 +213,10 @@ func (x *transactionTerms) readMoneyEffects() {
 	}
 	x.payments, x.moneyChanges = payments.listChanges(), netChanges.listChanges()
 	for _, payment := range x.payments {
+		paid := term{termType: termReceipt, party: payment.account, currency: payment.currency}
 		if payment.amount.Sign() < 0 {
-			x.hasCost[payment.account], x.losesMoney[payment.account] = true, true
-		} else {
-			x.hasProceeds[payment.account] = true
+			paid.termType = termPayment
 		}
+		x.addTerm(paid)
 	}
 }

@@ -31,6 +31,13 @@ const (
 	moneyMinted       = meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED
 	moneyBurned       = meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED
 	moneySent         = meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT
+	moneyReceived     = meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED
+	itemMoved         = meridianv1.EffectType_EFFECT_TYPE_ITEM_MOVED
+	claimSet          = meridianv1.EffectType_EFFECT_TYPE_CLAIM_SET
+	drawLocationsSet  = meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET
+	leaseGranted      = meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED
+	leaseExtended     = meridianv1.EffectType_EFFECT_TYPE_LEASE_EXTENDED
+	leaseReturned     = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED
 	orderFilled       = meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED
 	itemReceived      = meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED
 	itemMinted        = meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED
@@ -129,10 +136,13 @@ type trace struct {
 	remainders  map[claimKey]remainder
 	conversions map[claimKey]conversion
 	conflicts   map[claimKey]tickets.ID
-	// otherTraces has a trace for each other ticket in the feed. Those are auxiliary: only their claims are used.
+	// otherTraces has a trace for each other ticket. Those are auxiliary: only their claims are used.
 	otherTraces map[tickets.ID]*trace
-	// isRegistered is true if the feed shows that the ticket was applied with all of selection.
-	isAuxiliary, isRegistered bool
+	// otherRegistrations has those of the other tickets in the feed. ownPositions has the ticket's registrations and corrections with all of selection.
+	otherRegistrations map[tickets.ID][]registration
+	ownPositions       []position
+	// hasEarlierTickets is true once otherTraces also has the tickets that were last applied before the start of selection.
+	isAuxiliary, hasEarlierTickets bool
 	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.
 	hasMintAfterEnd bool
 
@@ -151,7 +161,7 @@ func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection
 		stacks: map[uint64]*stack{}, orders: map[uint64]*order{}, payables: map[payableKey][]*payable{}, flows: map[uint32]*flow{},
 		mintedMoney: map[uint32]*big.Int{}, consumingKinds: map[string]*big.Int{}, corrections: map[uint64]*accountCorrections{},
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
-		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{},
+		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{}, otherRegistrations: map[tickets.ID][]registration{},
 		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
 	}
 }
@@ -174,15 +184,22 @@ func (t *trace) catchUp(ctx context.Context, reportProgress func(timestamp int64
 	request := &meridianv1.FeedRequest{After: t.position, StartTimestamp: t.selection.StartTimestamp, StopAtPresent: true, SkipImports: true}
 	return t.ledger.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
-			if err := t.applyRecord(ctx, record); err != nil {
-				return fmt.Errorf("trace transaction %d of timestamp %d: %w", record.TransactionId, record.Timestamp, err)
+			if err := t.traceRecord(ctx, record); err != nil {
+				return err
 			}
-			t.trackContracts(record)
 		}
 		t.position = batch.Position.CloneVT()
 		reportProgress(t.position.GetTimestamp())
 		return nil
 	})
+}
+
+func (t *trace) traceRecord(ctx context.Context, record *meridianv1.TransactionRecord) error {
+	if err := t.applyRecord(ctx, record); err != nil {
+		return fmt.Errorf("trace transaction %d of timestamp %d: %w", record.TransactionId, record.Timestamp, err)
+	}
+	t.trackContracts(record)
+	return nil
 }
 
 func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionRecord) error {
@@ -195,11 +212,11 @@ func (t *trace) applyRecord(ctx context.Context, record *meridianv1.TransactionR
 	}
 	edit := stackEdit{trace: t, record: record}
 	if stored, isCorrection := parseMetadata(record, kindCorrection); isCorrection {
-		t.recordTicket(stored, false)
+		t.recordTicket(stored, getPosition(record), false)
 		return t.applyCorrection(ctx, &edit, stored)
 	}
 	if stored, isRegistration := parseMetadata(record, kindRegistration); isRegistration {
-		t.recordTicket(stored, true)
+		t.recordTicket(stored, getPosition(record), true)
 		return t.checkSelection(stored)
 	}
 	if t.selection.matchesTransaction(record) {

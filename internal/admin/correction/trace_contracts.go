@@ -61,6 +61,11 @@ func findCreatedContract(record *meridianv1.TransactionRecord) uint64 {
 	return 0
 }
 
+// isContractMint reports whether mint creates the contract item contractID or a courier's package in it, neither of which is paid for.
+func isContractMint(mint *meridianv1.Effect, contractID uint64) bool {
+	return contractID != 0 && mint.Type == itemMinted && (mint.ItemId == contractID || mint.ContainerId == contractID)
+}
+
 // contractRoles describes the escrow in a step of a contract that has more than one party.
 type contractRoles struct {
 	// contractBurn ends the contract, and costs no player anything.

@@ -21,6 +21,9 @@ type stackEdit struct {
 	craftOrigin                                 *origin
 	// terms is nil for a correction and for a record of a book.
 	terms *transactionTerms
+	// isPlainMint and createdContractID are set with terms.
+	isPlainMint       bool
+	createdContractID uint64
 
 	// inputs receives what the transaction burns.
 	inputs []input

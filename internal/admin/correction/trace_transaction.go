@@ -25,6 +25,7 @@ func (e *stackEdit) isSelectedMint(effect *meridianv1.Effect) bool {
 // applyTransaction applies a transaction of the game that has a faulty mint or changes a faulty stack.
 func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
 	edit.terms = readTerms(edit.record)
+	edit.isPlainMint, edit.createdContractID = edit.terms.isPlainMint(&t.selection), findCreatedContract(edit.record)
 	if err := edit.findCraft(ctx); err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (e *stackEdit) findCraft(ctx context.Context) error {
 		return err
 	}
 	e.hasFaultyInput = slices.ContainsFunc(preview.inputs, hasFaultyUnits)
-	if !e.hasFaultyInput && (!e.isSelected || len(e.terms.hasCost) == 0) {
+	if !e.hasFaultyInput && (!e.isSelected || e.terms.hasOnlyMints()) {
 		return nil
 	}
 	sharingReason := e.trace.findConflictReason(getConversionKey(e.record))
@@ -95,8 +96,12 @@ func (e *stackEdit) findMintOrigin(effect *meridianv1.Effect) *origin {
 	return e.trace.mintOrigins[holder]
 }
 
+// findMintDeferralReason returns "" if mint, in a transaction that is no craft, can be reversed.
 func (e *stackEdit) findMintDeferralReason(mint *meridianv1.Effect) string {
-	return cmp.Or(e.trace.findConflictReason(getConversionKey(e.record)), e.terms.findMintDeferralReason(mint))
+	if reason := e.trace.findConflictReason(getConversionKey(e.record)); reason != "" || e.isPlainMint || isContractMint(mint, e.createdContractID) {
+		return reason
+	}
+	return describeMintCost(e.record)
 }
 
 // completeCraft records the inputs and the outputs of the craft, and defers it unless they determine a share to reverse.
@@ -196,16 +201,9 @@ func (e *stackEdit) recordFaultyMoney() {
 		if effect.Type != moneyMinted || !e.isSelectedMint(effect) {
 			continue
 		}
-		if _, isKnown := isFree[effect.Currency]; !isKnown {
-			isFree[effect.Currency] = t.conflicts[getConversionKey(e.record)] == "" && e.terms.isFreeMoney(effect.Currency)
-		}
-		if isFree[effect.Currency] {
-			continue
-		}
-		if reason := e.findMintDeferralReason(effect); reason != "" {
+		reason := e.findMintDeferralReason(effect)
+		if isFree[effect.Currency] = reason == ""; reason != "" {
 			t.deferredMoney = append(t.deferredMoney, Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason})
-		} else {
-			addInt64(getOrCreate(t.chargeableMoney, walletKey{effect.Account, effect.Currency}), effect.Amount)
 		}
 	}
 	for _, change := range e.terms.moneyChanges {
@@ -216,13 +214,23 @@ func (e *stackEdit) recordFaultyMoney() {
 	}
 }
 
-// deferUpgrades defers the faulty stacks whose attributes a craft kind has set, if that is all that their owner got for its items or money.
+// deferUpgrades defers the older faulty stacks whose attributes a craft kind has set, if any account may have given something for that.
 func (e *stackEdit) deferUpgrades() {
-	if !slices.Contains(e.trace.selection.CraftKinds, e.record.Kind) || slices.ContainsFunc(e.record.Effects, isMint) {
+	if !slices.Contains(e.trace.selection.CraftKinds, e.record.Kind) || e.terms.hasOnlyFreeUpgrades() {
 		return
 	}
+	var upgradedIDs []uint64
 	for _, effect := range e.record.Effects {
-		if upgraded := e.trace.stacks[effect.ItemId]; upgraded != nil && effect.Type == itemAttributesSet && e.terms.hasCost[effect.Account] {
+		// A later merge or split of the transaction passes the attributes on to another stack.
+		switch {
+		case effect.Type == itemAttributesSet && !e.terms.isMinted[effect.ItemId], effect.Type == itemMerged && slices.Contains(upgradedIDs, effect.RelatedItemId):
+			upgradedIDs = append(upgradedIDs, effect.ItemId)
+		case effect.Type == itemSplit && slices.Contains(upgradedIDs, effect.ItemId):
+			upgradedIDs = append(upgradedIDs, effect.RelatedItemId)
+		}
+	}
+	for _, itemID := range upgradedIDs {
+		if upgraded := e.trace.stacks[itemID]; upgraded != nil {
 			reason := fmt.Sprintf("transaction %d of kind %s has spent items or money on its attributes", e.record.TransactionId, e.record.Kind)
 			e.trace.extendOrigins(&upgraded.holding, origin{permanentReason: reason})
 		}
@@ -243,14 +251,18 @@ func (e *stackEdit) recordTransfers() {
 	if isSale {
 		recorded.moneyChanges = terms.moneyChanges
 	}
+	hasOnlyMints, isGiftBySender := terms.hasOnlyMints(), map[uint64]bool{}
 	for _, sent := range terms.shipments {
 		arrived := e.trace.stacks[sent.itemID]
 		if arrived == nil {
 			continue
 		}
 		event := origin{transfer: recorded, sender: sent.sender, holder: holderKey{sent.recipient, sent.itemType}}
+		if _, isKnown := isGiftBySender[sent.sender]; !isKnown {
+			isGiftBySender[sent.sender] = hasOnlyMints || terms.isGift(terms.findParty(sent.sender))
+		}
 		// The reversal of a craft includes the payments for its outputs.
-		if !isSale && !terms.isGift(sent) && (e.craftOrigin == nil || !sent.isMinted) {
+		if !isSale && !isGiftBySender[sent.sender] && (e.craftOrigin == nil || !sent.isMinted) {
 			event.permanentReason = describeMissingPrice(e.record)
 		}
 		e.trace.extendOrigins(&arrived.holding, event)

@@ -1,0 +1,115 @@
+package correction
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/tickets"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// registration is the selection that another ticket has recorded at position.
+type registration struct {
+	position  position
+	selection storedSelection
+}
+
+// recordTicket keeps the selection of a registration, or of a correction whose registration precedes the trace.
+func (t *trace) recordTicket(stored metadata, recordPosition position, isRegistration bool) {
+	switch {
+	case t.isAuxiliary:
+	case stored.Ticket == t.ticket:
+		if own := t.selection.makeStoredSelection(); stored.Selection.includes(&own) {
+			t.ownPositions = append(t.ownPositions, recordPosition)
+		}
+	case isRegistration || len(t.otherRegistrations[stored.Ticket]) == 0:
+		t.otherRegistrations[stored.Ticket] = append(t.otherRegistrations[stored.Ticket], registration{recordPosition, stored.Selection})
+		t.setOtherTrace(stored)
+	}
+}
+
+func (t *trace) setOtherTrace(stored metadata) {
+	selection := stored.Selection.Selection
+	selection.hasUnknownItemIDs = stored.Selection.HasItemHash
+	t.otherTraces[stored.Ticket] = newEmptyTrace(t.ledger, stored.Ticket, selection)
+	t.otherTraces[stored.Ticket].isAuxiliary = true
+}
+
+// loadEarlierTickets adds a trace for each ticket that was last applied before the start of the selection, since it may have left
+// faulty units. Such a ticket has claimed no mint after its last registration. Without a claim that older units could share, it does nothing.
+func (t *trace) loadEarlierTickets(ctx context.Context) error {
+	canShareUnits := func(claimed conversion) bool { return claimed.hasInputs }
+	if t.hasEarlierTickets || len(t.remainders) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.conversions)), canShareUnits) {
+		return nil
+	}
+	for before := (&meridianv1.Position{Timestamp: t.selection.StartTimestamp}); before != nil; {
+		listing := &meridianv1.ListHistory{Account: command.ReservedAccount, Kind: kindRegistration, Before: before}
+		response, err := t.ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: listing}})
+		if err != nil {
+			return fmt.Errorf("list the tickets from before timestamp %d: %w", t.selection.StartTimestamp, err)
+		}
+		// The newest registration of each ticket comes first.
+		for _, record := range response.History.GetRecords() {
+			if stored, isValid := parseMetadata(record, kindRegistration); isValid && stored.Ticket != t.ticket && t.otherTraces[stored.Ticket] == nil {
+				stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), record.Timestamp+1)
+				t.setOtherTrace(stored)
+			}
+		}
+		before = response.History.GetNext()
+	}
+	t.hasEarlierTickets = true
+	return nil
+}
+
+// findPriorityEnd returns the position up to which this ticket ignores the claims of ticket, or the zero position.
+//
+// If this ticket was applied first once both selections had started, it may have reversed anything before the other's registration, and the other
+// has compared its exact selection with that. A conflict there comes from a hashed list, or is the other's to defer, and must not undo a correction.
+func (t *trace) findPriorityEnd(ticket tickets.ID) position {
+	registrations := t.otherRegistrations[ticket]
+	if len(registrations) == 0 {
+		return position{}
+	}
+	latest := &registrations[len(registrations)-1].selection
+	// The index is valid, since a selection includes itself.
+	first := registrations[slices.IndexFunc(registrations, func(listed registration) bool { return listed.selection.includes(latest) })].position
+	if slices.ContainsFunc(t.ownPositions, func(own position) bool { return own.timestamp >= latest.StartTimestamp && first.isAfter(own) }) {
+		return first
+	}
+	return position{}
+}
+
+// getTracedPosition returns the position up to which the trace needs no record.
+func (t *trace) getTracedPosition() position {
+	start := position{t.selection.StartTimestamp - 1, math.MaxUint64}
+	return slices.MaxFunc([]position{start, {t.position.GetTimestamp(), t.position.GetTransactionId()}}, position.compare)
+}
+
+// catchUpOtherTraces brings all other traces to the present, in one pass over the feed.
+func (t *trace) catchUpOtherTraces(ctx context.Context) error {
+	request := &meridianv1.FeedRequest{StartTimestamp: math.MaxInt64, StopAtPresent: true, SkipImports: true}
+	for _, other := range t.otherTraces {
+		request.StartTimestamp = min(request.StartTimestamp, other.getTracedPosition().timestamp)
+	}
+	return t.ledger.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {
+		for ticket, other := range t.otherTraces {
+			traced := other.getTracedPosition()
+			for _, record := range batch.Records {
+				if !getPosition(record).isAfter(traced) {
+					continue
+				}
+				if err := other.traceRecord(ctx, record); err != nil {
+					return fmt.Errorf("trace ticket %q for shared units: %w", ticket, err)
+				}
+			}
+			if (position{batch.Position.GetTimestamp(), batch.Position.GetTransactionId()}).isAfter(traced) {
+				other.position = batch.Position.CloneVT()
+			}
+		}
+		return nil
+	})
+}
