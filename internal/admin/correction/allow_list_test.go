@@ -139,7 +139,9 @@ func checkEarlierTicketRefusesSecond(c *testCase) {
 	c.registerTicket(c.Name(), c.selection)
 	later.StartTimestamp, later.Reasons = c.mintFunds(1, c.third), []uint32{c.selection.Reasons[0] + 1}
 	c.craftShip(oreID, c.mintStack(c.first, c.blueprint, 1, later.Reasons[0]))
-	c.expectRefusal("later-ticket", later)
+	if _, err := CreatePlan(c.Context(), c.dialRole("reader"), "later-ticket", later, func(int64) {}); !strings.Contains(fmt.Sprint(err), "widen the flags") {
+		c.Fatalf("error %v, expected the refusal of a reader's plan of the later ticket", err)
+	}
 	c.selection.Reasons = append(c.selection.Reasons, later.Reasons...)
 	c.applyCompletely()
 	if items := c.listItems(c.first); len(items) != 0 {

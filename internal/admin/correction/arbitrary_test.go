@@ -12,6 +12,9 @@ import (
 
 var arbitraryKinds = []string{"trade", "trade", "craft", "craft", kindJobStart, kindJobDelivery, kindExchangeAcceptance, kindCourierAcceptance, kindCourierDelivery}
 
+// From firstSettingSeed on, a quarter of the histories also set claims and attributes.
+const firstSettingSeed = 8
+
 // The trace and the check must agree on transactions that follow no pattern, since a plan that the check refuses corrects nobody.
 func TestCorrectionOfArbitraryTransactionsEnds(t *testing.T) {
 	world := startWorld(t)
@@ -28,7 +31,11 @@ func TestCorrectionOfArbitraryTransactionsEnds(t *testing.T) {
 			for range 2 {
 				for range 30 {
 					w.mintStack(accounts[random.IntN(len(accounts))], 1+random.Uint32N(2), 1+random.Int64N(2)*30, faultyReason*random.Uint32N(2))
-					if _, err := w.operator.Call(t.Context(), w.drawArbitraryTransaction(random, accounts).Request()); client.GetCode(err) != meridianv1.Code_CODE_INVALID_ARGUMENT && client.GetCode(err)/100 != 4 {
+					transaction := w.drawArbitraryTransaction(random, accounts)
+					if seed >= firstSettingSeed && seed%4 == 1 {
+						w.addArbitrarySetting(transaction, random, accounts)
+					}
+					if _, err := w.operator.Call(t.Context(), transaction.Request()); client.GetCode(err) != meridianv1.Code_CODE_INVALID_ARGUMENT && client.GetCode(err)/100 != 4 {
 						w.requireNoError(err)
 					}
 				}
@@ -77,4 +84,15 @@ func (w *testWorld) drawArbitraryTransaction(random *rand.Rand, accounts []uint6
 		}
 	}
 	return transaction
+}
+
+// addArbitrarySetting adds a claim or attributes to half of the transactions.
+func (w *testWorld) addArbitrarySetting(transaction *client.Transaction, random *rand.Rand, accounts []uint64) {
+	account := accounts[random.IntN(len(accounts))]
+	switch items, variant := w.listItems(account), random.IntN(6); {
+	case variant == 0:
+		transaction.SetClaim(account, 1, account)
+	case variant < 3 && len(items) > 0:
+		transaction.SetAttributes(account, items[random.IntN(len(items))].Id, []byte("grade=2"))
+	}
 }
