@@ -380,6 +380,12 @@ func TestMergeOfADamagedArchivedRunHoldsBackNoDeletion(t *testing.T) {
 	if !errors.Is(err, errDamagedObject) || f.countLocalSegments() > maxSegmentCount {
 		t.Fatalf("the archive returned %v and left %v, expected a damaged object and at most %d segments", err, f.listFileNames(), maxSegmentCount)
 	}
+	// That error may be of the repair. Only a merge reads an archived run in advanceIndex.
+	for hasAdvanced, mergeError := true, error(nil); !errors.Is(mergeError, errDamagedObject); hasAdvanced, mergeError = f.log.runWithVersion(f.log.advanceIndex) {
+		if !hasAdvanced {
+			t.Fatalf("advanceIndex returned %v, expected a merge that fails with errDamagedObject", mergeError)
+		}
+	}
 }
 
 func TestJobOfAFormerLeaderEndsOnceItsReceiptsAreDeleted(t *testing.T) {
