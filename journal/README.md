@@ -261,18 +261,22 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Where the documents of a3c38c8 contradicted each other](bugs/contradictions-in-the-docs.md)
 - [An increment stored during a read outage continued an ended chain](bugs/control-increment-continued-ended-chain.md)
 - [A copy of a directory took a failed probe for a stopped original](bugs/copy-evicted-original-after-failed-probe.md)
+- [A copy that had missed many credentials evicted its original](bugs/copy-missed-large-update.md)
 - [A faulty ship that was sold with a module inside was burned without a refund](bugs/correction-burned-a-loaded-ship.md)
 - [A correction burned cargo for which a courier had forfeited the collateral](bugs/correction-burned-forfeited-cargo.md)
 - [`correction apply` cancelled an order that the operator had spared](bugs/correction-cancelled-a-spared-order.md)
 - [A correction could never finish for a large container, a retired input or over 2^63 units](bugs/correction-could-not-finish.md)
 - [A trade in which both parties paid was reversed gross](bugs/correction-ignored-a-counterpayment.md)
+- [A correction ignored the costs of other accounts, and claims](bugs/correction-ignored-other-accounts.md)
 - [A vendor's faulty payment was charged back, and the ship that it bought stayed burned](bugs/correction-kept-what-a-vendor-bought.md)
 - [The reversal of a fill minted its sale fee](bugs/correction-minted-a-sale-fee.md)
 - [A list of kinds with a space silently omitted faulty mints](bugs/correction-misread-kind-lists.md)
+- [A correction missed a ticket from before its start](bugs/correction-missed-earlier-ticket.md)
 - [A correction priced a ship like a unit of ore](bugs/correction-priced-a-ship-as-ore.md)
 - [A correction burned 999 of a job's 1,000 outputs, and restored nothing](bugs/correction-rounded-a-job-to-nothing.md)
 - [Two corrections charged back one vendor's payment twice](bugs/correction-tickets-shared-payment.md)
 - [Two corrections burned a buyer's clean units, and refunded one sale twice](bugs/correction-tickets-shared-units.md)
+- [A ticket with a hashed item list undid another ticket's correction](bugs/correction-undone-by-item-list-ticket.md)
 - [Wider flags reversed the past of bartered units without the barter](bugs/correction-wider-flags-reversed-barter.md)
 - [The largest courier contracts of a3c38c8 could not be accepted](bugs/courier-contract-of-earlier-release.md)
 - [A courier offer committed although the escrow was outside the credential's scope](bugs/courier-offer-scope.md)
@@ -289,6 +293,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rack that was cut off passed health checks](bugs/cut-off-rack-stays-healthy.md)
 - [A backup's manifest had no checksum](bugs/damaged-backup-manifest.md)
 - [Snapshots spread a damaged archive receipt](bugs/damaged-receipts.md)
+- [A damaged run of a closed log stayed, and held back other repairs](bugs/damaged-run-of-a-closed-log-stayed.md)
 - [The dead target of a drain blocked other rebuilds](bugs/dead-drain-target.md)
 - [The dead-node timeout, and replica counts two apart](bugs/dead-node-timeout-and-balance.md)
 - [Each declined handoff leaked an entry](bugs/declined-handoff-leak.md)
@@ -319,12 +324,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An empty replica hid the log of a removed one](bugs/empty-replica-hid-a-removed-log.md)
 - [The C++ and C# SDKs waited half as long as documented](bugs/engine-sdks-halved-timeouts.md)
 - [The C++ and C# SDKs kept a silent connection while their other node was down](bugs/engine-sdks-kept-silent-connection.md)
+- [The C++ and C# SDKs returned to their node during a large read](bugs/engine-sdks-moved-during-large-transfer.md)
 - [The C++ and C# SDKs never left a slow link](bugs/engine-sdks-stayed-on-slow-link.md)
 - [A scope that allowed contracts also allowed the checkout of their escrow](bugs/escrow-in-scope.md)
 - [The Go examples failed after the documented catalog](bugs/examples-failed-with-example-catalog.md)
 - [An exchange near the item limit could be offered, but not accepted](bugs/exchange-item-limit.md)
 - [One stack served two requests of an exchange](bugs/exchange-repeated-stack.md)
 - [An exchange took what was inside a requested stack](bugs/exchange-takes-cargo.md)
+- [Connections of expired credentials hid an old token from a finish](bugs/expired-connections-hid-old-token.md)
 - [Queries ran on after their deadline](bugs/expired-queries.md)
 - [An expired token opened a stream while the cluster's time was unknown](bugs/expired-token-after-restart.md)
 - [The directory of an export ignored the umask](bugs/export-directory-ignored-umask.md)
@@ -364,6 +371,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The feed repeated calls that could not succeed, and waited without end](bugs/feed-timeouts.md)
 - [A restored node said that it had its old history, and had only placeholders](bugs/fetch-ended-with-placeholders-left.md)
 - [The fetch of old history filled every disk of a restored cluster](bugs/fetch-filled-the-disks.md)
+- [A fetched gap was not checked with a redundant archive](bugs/fetched-gap-unchecked-with-a-redundant-archive.md)
 - [Files that a command reported as written](bugs/files-after-power-loss.md)
 - [A node gave a final refusal from its stale cluster version](bugs/final-refusal-from-stale-version.md)
 - [A rotation's finish succeeded while nodes were cut off](bugs/finish-ignored-silent-nodes.md)
@@ -385,6 +393,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Full disks kept the history that the archive had](bugs/full-disks-kept-archived-history.md)
 - [Full send buffers hid the progress of HTTP and gRPC readers](bugs/full-send-buffers-hid-slow-readers.md)
 - [A repeat of a future-dated request ID blocked its shard](bugs/future-request-ids.md)
+- [Each Open forgot the gap of an index](bugs/gap-forgotten-at-each-open.md)
 - [An idle channel handed an action to a shard that was long lost](bugs/handoff-to-lost-shard.md)
 - [A history's branches decide a fork](bugs/history-branches.md)
 - [A host name was unusable while its first node was cut off](bugs/host-name-with-refusing-address.md)
@@ -404,6 +413,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The input of paused gRPC streams had no bound](bugs/input-of-paused-streams.md)
 - [`inspect account --limit` did not bound wallets and orders](bugs/inspect-limit.md)
 - [An isolated node listed the credentials for a revoked operator](bugs/isolated-node-listed-credentials.md)
+- [Reading a job waited for the catalog's shard, and copied the catalog](bugs/job-read-needed-the-catalog.md)
 - [Join tokens of an early image hid real changes](bugs/join-tokens-of-an-image-hid-changes.md)
 - [An instance's closure answered a service's call](bugs/joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](bugs/keepalive-to-old-nodes.md)
@@ -426,6 +436,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A learner's image keeps the second history](bugs/learner-image-keeps-second-history.md)
 - [One batch of lease commands stops a shard (open)](bugs/lease-commands-stall-shard.md)
 - [Pages with one version showed a state that never existed](bugs/lease-version.md)
+- [The test of held frames no longer tested them](bugs/lineage-test-lost-its-property.md)
 - [A failed write of `lineages` silenced a node for ever](bugs/lineage-write-error.md)
 - [An object that was listed but unreadable stopped the backup and the restore](bugs/listed-but-unreadable-object.md)
 - [C++ and C# listings hid a checkout between two pages](bugs/listing-hid-checkout.md)
@@ -567,6 +578,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A seal returned while actions were undecided](bugs/seal-with-undecided-actions.md)
 - [A sealed continuous backup of a3c38c8 was restored without the warning](bugs/sealed-continuous-backup-without-warning.md)
 - [A leader read an archived record again on its apply queue](bugs/second-read-of-an-archived-request.md)
+- [A seed that missed a rotation's finish stranded the cluster](bugs/seed-missed-finish.md)
 - [With an open session, a slow large response never arrived](bugs/session-aborted-large-response.md)
 - [Sessions expired early, and their timeout had no maximum](bugs/session-timeouts.md)
 - [`status --wait` succeeded with a dead replica](bugs/settled-with-a-dead-replica.md)
@@ -586,6 +598,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A framed client that read slowly was disconnected](bugs/slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](bugs/slow-json-reader.md)
 - [Three leads on slow links, slow disks and a warning](bugs/slow-link-leads.md)
+- [A node behind a slow link never got credentials in parts](bugs/slow-link-never-got-credentials.md)
 - [Slow JSON readers hold their credential's response budget (open)](bugs/slow-readers-hold-response-budget.md)
 - [Large moves to a slow shard fail other moves](bugs/slow-shard-holds-move-queue.md)
 - [The SDK left a healthy node during a slow upload](bugs/slow-upload.md)

@@ -8,7 +8,8 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | ID | Bug | State | Test |
 |---|---|---|---|
 | | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
-| O18 | A new catalog blocks a courier's delivery, and the courier loses the collateral | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md) | `CatalogBlocksTheDeliveryOfAContract` |
+| L18 | Until an earlier release's incomplete index is rebuilt, a request in its gap whose UUIDv7 is dated later executes again | [Refusing those IDs would refuse all new actions](design/index-repair.md) | `FutureRequestIDInAGapIsTakenForNew` |
+| O18 | A new catalog blocks the delivery of a courier, who loses the collateral, or of a job | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md). A fix for jobs in the SDKs [was undone](bugs/job-read-needed-the-catalog.md) | `CatalogBlocksTheDeliveryOfAContract` |
 | C7 | Small deposits and reads take nodes to 7 times the memory limit | [Not attempted](bugs/small-requests-exceed-memory-limit.md) | `SmallRequestsLoadAccountsBeyondTheMemoryLimit` |
 | C8 | Small books take nodes to 3.5 times the limit | [Not attempted](bugs/small-books-exceed-memory-limit.md) | `SmallBooksStayResidentBeyondTheMemoryLimit` |
 | H25 | One batch of lease commands stops a shard for up to a minute | [Not attempted](bugs/lease-commands-stall-shard.md) | `LeaseCommandsOfOneEntryVisitUnboundedItems` |
@@ -25,6 +26,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | L36 | The first `backup --follow` at a path cannot tell that its share is unmounted. No test | [Unmounted share](bugs/backup-started-on-unmounted-share.md) |
 | W33 | A node of 1093685 ignores `credential_id` for a caller without an SDK. That binary cannot change | [Ignored filter](bugs/credential-filter-was-ignored.md) |
 | H26 | A node of 57a4dd7e still cannot receive over 64 MiB of credentials | [Large credentials](bugs/large-credentials-in-one-frame.md) |
+| H38, O20 | A seed of 57a4dd7e that has missed a rotation's finish still strands nodes at new addresses, and can let a copy evict its original | [Seed](bugs/seed-missed-finish.md), [copy](bugs/copy-missed-large-update.md) |
 | H27 | Below 64 MiB of free space, an operator must still free some | [Full disks](bugs/full-disks-kept-archived-history.md) |
 | O29 | `status` names nodes that advertise one address, but their backups fail until the flags are corrected. No test | [Shared address](bugs/shared-advertised-address.md) |
 
@@ -82,5 +84,9 @@ K49 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md
 - In one overload with a kill, 1,855 of 1.15 million calls ended unknown. By reading, one saturated key blocks a connection's deferred requests.
 - Restored nodes with 69 MB of credentials used 2 GiB under a limit of 512 MiB. Seen once.
 - `audit` does not retry when its node dies. A stop waits its whole 6 s for a replica that cannot save a checkpoint. Both by reading.
+- A node that has missed many credentials, behind a slow link, may not find peers at new addresses: that lookup has 2 s for all changes. By reading.
+- SIGTERM ends the archive's client before the handover, so a shard that reads it then may stop early. Six stops with a directory did not show it.
+- A cluster whose redundant archive is lost and replaced cannot replace the index of a merged shard's closed log. Two narrow cases in which [a lying store causes a deletion](design/backup-deletions.md#limits) remain. By reading.
+- A correction's `apply` ran for over 90 s while seven others registered tickets. Seen once.
 - Not tried: a power loss with the store's deferred syncs, and two results of one request ID across a merge.
 - Of the simulator: it does not check the sites' rule, which only the topology's own simulation does.
