@@ -7,7 +7,7 @@
 **Cause.** A trace learned of other tickets only from the feed after `--since`.
 
 **Fix.** It also lists the registrations in the reserved account's history. Such a ticket counts with its mints up to its last registration, since one without `--until` would otherwise claim all later mints for good.
-If it is applied again and then shares units, [the ticket that has corrected them keeps them](correction-undone-by-item-list-ticket.md).
+If it is applied again and then shares units, [the ticket that has corrected them keeps them](correction-undone-by-item-list-ticket.md). So does a later ticket that release 57a4dd7e has accepted, which the first version of this fix undid (`checkAcceptedLaterTicketKeepsItsCraft`).
 
 **Cost.** A plan whose units were divided or converted reads the feed from the start of the oldest ticket, however old. All other tickets now share one pass, where each had its own. A record of a ticket's completion would bound that, and is not built.
 

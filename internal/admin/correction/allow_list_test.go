@@ -148,3 +148,22 @@ func checkEarlierTicketRefusesSecond(c *testCase) {
 		c.Fatalf("the crafter has %v, expected no item", items)
 	}
 }
+
+// Release 57a4dd7e accepted the later ticket, which must then keep the craft that it may have reversed.
+func checkAcceptedLaterTicketKeepsItsCraft(c *testCase) {
+	oreID, earlier := c.mintFaultyOre(c.first, 100), c.selection
+	c.registerTicket("earlier-ticket", earlier)
+	c.selection.StartTimestamp, c.selection.Reasons = c.mintFunds(1, c.third), []uint32{earlier.Reasons[0] + 1}
+	c.craftShip(oreID, c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	accepted, err := newTrace(c.operator, c.Name(), c.selection)
+	c.requireNoError(err)
+	accepted.hasEarlierTickets = true
+	c.requireNoError((&applier{trace: accepted}).registerSelection(c.Context()))
+	c.applyCompletely()
+	c.expectUnits(c.first, c.ship, 0)
+	c.registerTicket("earlier-ticket", earlier)
+	c.expectDeferrals(0, "")
+	if plan := c.createPlan("earlier-ticket", earlier); len(plan.Steps) != 0 || len(plan.Deferrals) == 0 {
+		c.Fatalf("the earlier ticket has the steps %+v and the deferrals %+v, expected only deferrals", plan.Steps, plan.Deferrals)
+	}
+}

@@ -79,6 +79,7 @@ func TestCorrections(t *testing.T) {
 		"gifts and sales of new mints are reversed":            checkGiftsAndMintedSalesAreReversed,
 		"a hashed item list undoes no other correction":        checkItemListUndoesNoCorrection,
 		"a ticket from before the start refuses the second":    checkEarlierTicketRefusesSecond,
+		"a later ticket that was accepted keeps its craft":     checkAcceptedLaterTicketKeepsItsCraft,
 		"the check refuses each wrong plan":                    checkWrongPlansAreRefused,
 	} {
 		index += 10

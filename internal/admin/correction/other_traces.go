@@ -71,8 +71,11 @@ func (t *trace) loadEarlierTickets(ctx context.Context) error {
 // has compared its exact selection with that. A conflict there comes from a hashed list, or is the other's to defer, and must not undo a correction.
 func (t *trace) findPriorityEnd(ticket tickets.ID) position {
 	registrations := t.otherRegistrations[ticket]
-	if len(registrations) == 0 {
+	if len(t.ownPositions) == 0 {
 		return position{}
+	} else if len(registrations) == 0 {
+		// The other was last applied before this one's start. Release 57a4dd7e accepted this ticket without comparing the two.
+		return t.ownPositions[0]
 	}
 	latest := &registrations[len(registrations)-1].selection
 	// The index is valid, since a selection includes itself.
