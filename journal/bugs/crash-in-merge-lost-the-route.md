@@ -8,6 +8,6 @@ Actions timed out although the new shard had all its replicas, and the status li
 **Fix.** Each node caches a started merge at once, and a parent's leader proposes the merge only once its own cache has it. The other nodes learn it from that one, also without a topology leader.
 Sending the slot map with a frozen parent's refusal would also work, but changes the protocol and leaves the status wrong.
 
-**Cost.** One more write of the cache for each merge. A leader that cannot write its cache delays the merge, and the shards serve meanwhile.
+**Cost.** One more write of the cache for each merge. A leader that cannot write its cache [delays the merge by 5 s](unwritable-cache-hung-a-merge.md), and the shards serve meanwhile.
 
 **Tests.** `TestStartedMergeIsCachedWithoutDelay` and `TestMergeIsProposedOnlyOnceItIsCached`.

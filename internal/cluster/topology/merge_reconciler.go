@@ -9,12 +9,17 @@ import (
 // upperParentTickCount is the time that the lower parent's leader gets to log a merge first. It would otherwise refuse.
 const upperParentTickCount = 2
 
+// mergeCacheTimeoutTickCount is the longest time that a parent's leader waits for its own cache. By then the other nodes have written theirs.
+const mergeCacheTimeoutTickCount = 5 * cacheTickCount
+
 // mergeAttempt is a replica's progress in the merge id.
 type mergeAttempt struct {
 	id uint64
 	// nextTick is when to propose the merge, after count proposals, or 0 before it has started.
 	nextTick int64
 	count    int
+	// startedTickCount counts the ticks since the merge has started.
+	startedTickCount int
 }
 
 // continueMerge has the local replica of a parent prepare once both are placed on the same nodes, and has its leader propose.
@@ -38,7 +43,9 @@ func (r *reconciler) continueMerge(group replica.GroupStatus, state State, upper
 		attempt.nextTick = r.agent.tick + upperParentTickCount
 	}
 	// After a restart without the topology group, only the cache has the route to the new shard.
-	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick || !r.agent.cache.hasSavedMerge(plan.Id) {
+	attempt.startedTickCount++
+	isWaitingForCache := !r.agent.cache.hasSavedMerge(plan.Id) && attempt.startedTickCount <= mergeCacheTimeoutTickCount
+	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick || isWaitingForCache {
 		return
 	}
 	merge, _ := state.FindMerge()

@@ -163,3 +163,16 @@ func TestMergeIsProposedOnlyOnceItIsCached(t *testing.T) {
 		t.Fatalf("%d proposals, expected 3", proposalCount)
 	}
 }
+
+func TestMergeIsProposedAlthoughTheLeadersCannotCacheIt(t *testing.T) {
+	c := startTestCluster(t, 3, 2, 3)
+	c.waitUntilSettled(time.Minute)
+	for _, node := range c.nodes {
+		node.agent.options.FS = errorfs.Wrap(node.agent.options.FS, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EACCES }))
+	}
+	proposalCount := 0
+	c.startPreparedMerge(func(bool) { proposalCount++ })
+	if !c.RunUntil(func() bool { return proposalCount >= 3 }, 10*time.Second) {
+		t.Fatalf("%d proposals, expected 3", proposalCount)
+	}
+}
