@@ -11,7 +11,8 @@ import (
 // A scrub, an export, a query or a compaction can find damage in a file that the machine has not needed. Such a replica still votes and
 // applies correctly. It therefore goes on, sends no snapshot, and passes the leadership on. An undamaged leader sends it
 // a snapshot, which replaces its files and leaves its ID and its log as they are. It never gives up its vote, because
-// its peers may have latent damage too, and nothing could then replace it.
+// its peers may have latent damage too, and nothing could then replace it. After a read error it also verifies its own files:
+// see file_verification.go.
 
 // damageLevel says what damage does to a replica. Heartbeats and their responses carry that of their sender.
 type damageLevel uint64
@@ -58,7 +59,12 @@ func (g *group) noteDamage(err error) {
 	if g.damage == nil {
 		g.logger.Error("a file is damaged; the replica goes on, and waits for a snapshot", "error", err)
 		g.damage, g.host.isStatusStale = err, true
+		g.verification = fileVerification{dueTime: g.host.now + reopenInterval, interval: reopenInterval}
+	} else if g.hasLatentReadError() {
+		// A read error must not hide other damage, which no verification ends.
+		g.damage, g.host.isStatusStale = err, true
 	}
+	g.verification.hasNewDamage = true
 }
 
 // requestRebuild is called at each maintenance of a damaged replica.

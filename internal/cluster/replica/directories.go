@@ -41,6 +41,11 @@ func GetReplicasPath(hostDirectory string) string {
 	return directories{vfs.Default, hostDirectory}.getReplicasPath()
 }
 
+// GetExportsPath returns the parent of the exported checkpoints, for hostDirectory as HostOptions.Directory.
+func GetExportsPath(hostDirectory string) string {
+	return vfs.Default.PathJoin(hostDirectory, exportsDirectoryName)
+}
+
 func (d directories) getLogPath() string { return d.files.PathJoin(d.root, logDirectoryName) }
 
 func (d directories) getReplicasPath() string { return d.files.PathJoin(d.root, replicasDirectoryName) }

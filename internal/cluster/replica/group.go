@@ -28,6 +28,7 @@ type group struct {
 	writer     groupWriter
 	applyQueue platform.Queue
 	lifecycle
+	verification fileVerification
 	// applier is set while phase.hasMachine, and raft while phase.runsRaft.
 	applier   *applier
 	raft      *raft.RawNode
@@ -130,6 +131,7 @@ func (g *group) runMaintenance() {
 	}
 	if g.phase.runsRaft() && g.needsRebuild() {
 		g.requestRebuild()
+		g.verifyFilesIfDue()
 	}
 	switch g.advancePhase(); {
 	case !g.phase.runsRaft():

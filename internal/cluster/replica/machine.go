@@ -39,7 +39,7 @@ type Machine interface {
 	// ExportCheckpoint fills the new directory with immutable, synced files from which an OpenMachine
 	// function opens the latest durable checkpoint. It uses hard links where it can. It is never
 	// concurrent with SaveCheckpoint. An error that wraps platform.ErrCorrupt counts as latent damage,
-	// and ErrUnconfirmedState only cancels the snapshot.
+	// and ErrUnconfirmedState, which implies intact files, only cancels the snapshot.
 	ExportCheckpoint(directory string, done func(Checkpoint, error))
 	// Close fails the waiting calls, waits for background work and releases the files.
 	Close(done func())

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -39,4 +40,70 @@ func TestFollowersWithTransientReadErrorRepairADamagedLeader(t *testing.T) {
 	c.writeValues(1500)
 	c.waitUntilRebuilt(leader)
 	c.waitUntilRepaired()
+}
+
+func (n *testNode) reportLatentReadError() {
+	n.machines[testGroup].group.ReportLatentDamage(fmt.Errorf("read segment: %w: %w", syscall.EIO, platform.ErrCorrupt))
+}
+
+func (c *testCluster) waitUntilUndamaged() {
+	c.t.Helper()
+	c.RunFor(time.Second)
+	c.waitUntil("no replica is damaged", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getStatus().IsDamaged })
+	})
+	c.waitUntilRepaired()
+}
+
+func TestLatentReadErrorOnAllReplicasEndsOnceTheFilesAreReadable(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		c := newTestCluster(t, 1, voterCount, voterCount)
+		c.writeValues(20)
+		for _, n := range c.nodes {
+			n.machines[testGroup].exportError = syscall.EIO
+			n.reportLatentReadError()
+		}
+		c.RunFor(2 * reopenInterval)
+		c.writeValues(1)
+		for _, n := range c.nodes {
+			if !n.getStatus().IsDamaged {
+				t.Fatalf("node %d of %d is undamaged, although its files are unreadable", n.ID(), voterCount)
+			}
+			n.machines[testGroup].exportError = nil
+		}
+		c.waitUntilUndamaged()
+	}
+}
+
+func TestFollowersWithLatentReadErrorRepairADamagedLeader(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(20)
+	leader := c.waitForLeader(c.nodes...)
+	leader.reportLatentDamage()
+	for _, n := range c.nodes {
+		n.reportLatentReadError()
+	}
+	c.waitUntilUndamaged()
+	c.waitUntilRebuilt(leader)
+}
+
+func TestDamageAfterALatentReadErrorRemains(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	c.writeValues(20)
+	c.nodes[0].reportLatentReadError()
+	c.nodes[0].reportLatentDamage()
+	c.nodes[0].reportLatentReadError()
+	if c.RunFor(4 * reopenInterval); !c.nodes[0].getStatus().IsDamaged {
+		t.Fatal("the replica is undamaged, although it has a wrong checksum")
+	}
+}
+
+func TestReadErrorOfAnExportHasTheLeaderRebuilt(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(20)
+	leader := c.waitForLeader(c.nodes...)
+	leader.machines[testGroup].exportError = fmt.Errorf("verify export: %w", syscall.EIO)
+	c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader })].reportLatentDamage()
+	c.waitUntilRebuilt(leader)
+	c.waitUntilUndamaged()
 }

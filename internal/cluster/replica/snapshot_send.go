@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -142,8 +143,7 @@ func (g *group) offerSnapshot(m *member) {
 
 func (g *group) exportSnapshot(m *member, u *upload) {
 	h, a := g.host, g.applier
-	directory := h.directories.getExportPath(u.transferID)
-	onExported := func(checkpoint Checkpoint, err error) {
+	g.exportCheckpoint(u.transferID, func(checkpoint Checkpoint, err error) {
 		h.snapshotServer.queue.Post(func() {
 			var last entryID
 			var members configuration
@@ -162,7 +162,13 @@ func (g *group) exportSnapshot(m *member, u *upload) {
 				g.finishExport(m, u, last, files, err)
 			})
 		})
-	}
+	})
+}
+
+// exportCheckpoint has the machine fill the export directory of transferID. onExported runs on any goroutine.
+func (g *group) exportCheckpoint(transferID uint64, onExported func(Checkpoint, error)) {
+	h, a := g.host, g.applier
+	directory := h.directories.getExportPath(transferID)
 	a.postToMachine(func() {
 		if err := h.options.FS.MkdirAll(directory, 0o700); err != nil {
 			onExported(Checkpoint{}, err)
@@ -178,7 +184,7 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 		g.host.snapshotServer.removeExport(u.transferID)
 	case diskio.IsTransient(err) || errors.Is(err, ErrUnconfirmedState):
 		g.failUpload(m, err)
-	case errors.Is(err, platform.ErrCorrupt):
+	case errors.Is(err, platform.ErrCorrupt) || errors.Is(err, syscall.EIO):
 		g.noteDamage(err)
 		g.failUpload(m, err)
 	case err != nil:

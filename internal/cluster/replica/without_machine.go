@@ -125,10 +125,17 @@ func (g *group) hasFailedOnReadError() bool {
 
 // isReopenDue reports whether a replica should retry its own files after a read error, because no snapshot can replace them.
 func (g *group) isReopenDue() bool {
-	if !g.hasFailedOnReadError() || g.host.now-g.phaseStartTime < reopenInterval || g.incoming != nil || g.deletedDirectory == g.getDirectory() {
-		return false
-	}
-	return !g.hasLeaderWithMachine() || g.getMember(g.leader).isDamaged()
+	return g.hasFailedOnReadError() && g.host.now-g.phaseStartTime >= reopenInterval && !g.isReplacingFiles() && !g.hasUndamagedLeader()
+}
+
+// isReplacingFiles reports whether a snapshot is arriving, or the machine's files were deleted to make space for one.
+func (g *group) isReplacingFiles() bool {
+	return g.incoming != nil || g.deletedDirectory == g.getDirectory()
+}
+
+// hasUndamagedLeader reports whether another replica leads, and can send a snapshot.
+func (g *group) hasUndamagedLeader() bool {
+	return g.hasLeaderWithMachine() && !g.getMember(g.leader).isDamaged()
 }
 
 // isOpenBlocked reports whether the replica has waited too long for its machine to open.

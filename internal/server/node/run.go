@@ -283,8 +283,10 @@ func (p *process) openCore() (err error) {
 	writeback := pacing.NewWritebackFS()
 	deletions := pacing.NewDeletionFS(writeback)
 	go deletions.ReleaseFiles()
-	replicasDirectory := replica.GetReplicasPath(filepath.Join(p.config.DataDirectory, hostDirectoryName))
-	files := p.startDeferredFS(&diskio.CheckedFS{FS: deletions, ReplicasDirectory: replicasDirectory, OnFailure: p.fail})
+	hostDirectory := filepath.Join(p.config.DataDirectory, hostDirectoryName)
+	files := p.startDeferredFS(&diskio.CheckedFS{
+		FS: deletions, ReplicasDirectory: replica.GetReplicasPath(hostDirectory), ExportsDirectory: replica.GetExportsPath(hostDirectory), OnFailure: p.fail,
+	})
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,

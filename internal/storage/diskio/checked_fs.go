@@ -23,6 +23,8 @@ type CheckedFS struct {
 	// ReplicasDirectory has the files that a snapshot can replace. A read below it that keeps failing with EIO returns
 	// platform.ErrCorrupt. It excludes the write-ahead log, which is discarded for that error.
 	ReplicasDirectory string
+	// ExportsDirectory has hard links to those files, and the same rule.
+	ExportsDirectory string
 	// OnFailure must stop the node. It receives the errors for which IsSyncFailure holds, and EIO or EROFS from any other modification.
 	OnFailure func(error)
 }
@@ -125,7 +127,11 @@ func (f *checkedFile) retryRead(readFrom func(start int) (int, error)) (readByte
 }
 
 func (f *checkedFile) isReplicaFile() bool {
-	return strings.HasPrefix(filepath.Clean(f.path), filepath.Clean(f.owner.ReplicasDirectory)+string(filepath.Separator))
+	return f.isBelow(f.owner.ReplicasDirectory) || f.isBelow(f.owner.ExportsDirectory)
+}
+
+func (f *checkedFile) isBelow(directory string) bool {
+	return strings.HasPrefix(filepath.Clean(f.path), filepath.Clean(directory)+string(filepath.Separator))
 }
 
 func (f *checkedFile) Write(data []byte) (int, error) {

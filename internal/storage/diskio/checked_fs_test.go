@@ -28,7 +28,7 @@ func newFaultyDisk(t *testing.T, path string) (*faultyDisk, vfs.File) {
 		d.failureCount--
 		return d.injectedError
 	}))
-	d.CheckedFS = &CheckedFS{FS: base, ReplicasDirectory: "/replicas", OnFailure: func(err error) { d.reportedError = err }}
+	d.CheckedFS = &CheckedFS{FS: base, ReplicasDirectory: "/replicas", ExportsDirectory: "/exports", OnFailure: func(err error) { d.reportedError = err }}
 	if err := d.MkdirAll(d.PathDir(path), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +53,8 @@ func TestOnlyALastingReadErrorOfAReplicaIsCorruption(t *testing.T) {
 			{"/replicas/1/table", syscall.EIO, nil, 2, false},
 			{"/replicas/1/table", syscall.EIO, syscall.EIO, 3, true},
 			{"/replicas/1/table", syscall.ENOMEM, syscall.ENOMEM, 3, false},
+			{"/exports/1/table", syscall.EIO, nil, 2, false},
+			{"/exports/1/table", syscall.EIO, syscall.EIO, 3, true},
 			{"/wal/segment", syscall.EIO, syscall.EIO, 3, false},
 			{"/replicas-old/table", syscall.EIO, syscall.EIO, 3, false},
 		} {
