@@ -431,6 +431,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A read that failed after 30 s was not repeated](bugs/late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](bugs/late-handoff-with-many-shards.md)
 - [A congested link into the topology leader made healthy nodes refuse calls](bugs/late-leader-expired-trust.md)
+- [A transient read error on all replicas marked them damaged until a restart](bugs/latent-read-error-lasted-until-a-restart.md)
 - [Leadership kept returning to a slow disk](bugs/leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](bugs/leads.md)
 - [A learner's image keeps the second history](bugs/learner-image-keeps-second-history.md)
@@ -656,9 +657,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unreadable increments after `--until` delay a restore](bugs/unreadable-increments-delay-restore.md)
 - [Unreadable manifests after `--until` delay a restore](bugs/unreadable-manifests-delay-restore.md)
 - [Unreadable manifests delay a backup's start](bugs/unreadable-manifests-delay-start.md)
+- [An unreadable table stopped the leader that exported a snapshot](bugs/unreadable-table-in-an-export-stopped-the-leader.md)
 - [A peer answered a copy before it had saved its lineage](bugs/unsaved-lineage.md)
 - [A client that had pinged once got empty batches that it had not asked for](bugs/unsolicited-empty-batches.md)
 - [`--until` refused a stored backlog after the loss of the first shard](bugs/until-lost-with-first-leader.md)
+- [One node that could not write its topology cache hung a merge](bugs/unwritable-cache-hung-a-merge.md)
 - [No error named UTF-16 without a byte order mark](bugs/utf16-without-byte-order-mark.md)
 - [Two features of version 6 applied before the switch](bugs/version-6-settings-before-switch.md)
 - [The version step of a large topology exceeded a frame](bugs/version-step-exceeded-a-frame.md)
