@@ -12,7 +12,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/quotashare"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
@@ -104,6 +106,22 @@ func (s *Server) beginRestoredEntry(entryVersion byte, wallTime int64) {
 	s.shard.RevokeAllSessions()
 	// Until its first checkpoint, a replica may need the backup again.
 	s.group.RequestCheckpoint()
+}
+
+// listRestoredQuotaReleases returns, before the first entry of a restored shard, the calls that release the quota shares of the old
+// cluster's nodes. They are ordinary commands, which the replicas of every release execute alike. A share whose call fails expires.
+func (s *Server) listRestoredQuotaReleases(isLeader bool) (calls []routing.Call) {
+	if !isLeader || !s.lifecycle.isRestored {
+		return nil
+	}
+	deadline := s.options.Runtime.MonotonicTime() + quotashare.LeaseDuration
+	for _, release := range s.shard.ListQuotaReleases() {
+		calls = append(calls, routing.Call{
+			Slot: release.Slot, Class: routing.ClassInteractive, Caller: routing.MakeCaller(release.CredentialID),
+			Payload: release.Append(nil), Sink: discardingSink{}, Deadline: deadline,
+		})
+	}
+	return calls
 }
 
 // recordRestore adds the restore to the lineage, and moves the clock and the counters beyond those of the old cluster.

@@ -367,7 +367,12 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	}
 	s.leadership, s.transmitter, s.nextSplit.input, s.merge.input = leadership, nil, nil, nil
 	s.proposer.isRestored.Store(s.lifecycle.isRestored)
+	quotaReleases := s.listRestoredQuotaReleases(leadership != 0)
 	unlogged, proposed := s.proposer.setLeadership(leadership)
+	if len(quotaReleases) > 0 {
+		// They are queued at once, ahead of the new nodes' requests for shares.
+		s.submitCalls(quotaReleases)
+	}
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)
 	s.failWaitingCalls(maxDeadline, routing.StatusUnavailable)

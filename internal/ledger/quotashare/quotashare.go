@@ -112,6 +112,15 @@ func (t *Table) removeLeases(credentialID uint64, isRemoved func(lease) bool) {
 	}
 }
 
+// VisitReleases passes to visit, for each lease, the Request that releases it, in the order of the credentials' IDs.
+func (t *Table) VisitReleases(visit func(credentialID uint64, release Request)) {
+	for _, credentialID := range slices.Sorted(maps.Keys(t.leases)) {
+		for _, held := range t.leases[credentialID] {
+			visit(credentialID, Request{Holder: held.holder, Sequence: held.sequence})
+		}
+	}
+}
+
 // AddLeases takes the leases of the credentials that isOwned accepts from other, whose time is lagMs behind that of t.
 func (t *Table) AddLeases(other *Table, lagMs uint64, isOwned func(credentialID uint64) bool) {
 	if other.sweepMs == 0 {

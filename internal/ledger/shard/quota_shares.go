@@ -18,3 +18,15 @@ func (s *Shard) setQuotaShare(c *command.Command, waiter Waiter) {
 	share := s.quotaShares.SetShare(c.Actor, request, s.elapsedMs)
 	s.respond(waiter, &meridianv1.Response{QuotaShare: share[:]})
 }
+
+// ListQuotaReleases returns the commands that release the quota shares of all credentials whose slot the shard owns.
+func (s *Shard) ListQuotaReleases() (releases []command.Command) {
+	s.quotaShares.VisitReleases(func(credentialID uint64, release quotashare.Request) {
+		if slot := command.AccountSlot(credentialID); s.OwnsSlot(slot) {
+			releases = append(releases, command.Command{
+				Type: command.TypeSetQuotaShare, Slot: slot, Actor: credentialID, CredentialID: credentialID, Payload: release.Append(nil),
+			})
+		}
+	})
+	return releases
+}

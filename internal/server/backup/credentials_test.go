@@ -21,7 +21,7 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 		old.run(append([]string{"credential", "create", "--output", filepath.Join(t.TempDir(), "created.json")}, arguments...)...)
 	}
 	create("zone", "--role=instance", "--locations=10-19", "--money-quota=0", "--item-quota=50", "--lifetime=100h", "--accounts=100-199", "--mint-item-types=5")
-	create("stolen", "--role=operator")
+	old.run("credential", "create", "stolen", "--role=operator", "--output", filepath.Join(old.Directory(), "stolen.json"))
 	create("expired", "--role=reader", "--lifetime=1ms")
 	follower := old.startFollower(location)
 	old.waitUntilRestorable(location)
@@ -31,15 +31,14 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	old.waitUntilAllNodesListARevocation()
 	follower.stop()
 	expected := describeScopes(old.listCredentials())
-	oldToken, err := client.LoadCredentials(filepath.Join(old.Directory(), "service.json"))
-	requireNoError(t, err)
 
 	for _, source := range []string{location, old.takeBackup()} {
 		restored := restoreCluster(t, source)
 		if actual := describeScopes(restored.listCredentials()); !slices.Equal(actual, expected) {
 			t.Fatalf("the credentials are %q, expected %q", actual, expected)
 		}
-		if paths, _ := filepath.Glob(filepath.Join(restored.Directory(), "restored-credentials", "*")); len(paths) != 2 {
+		paths, _ := filepath.Glob(filepath.Join(restored.Directory(), "restored-credentials", "*"))
+		if len(paths) != 2 || !strings.HasPrefix(filepath.Base(paths[0]), "zone+") || filepath.Base(paths[1]) != "zone.json" {
 			t.Fatalf("the restore wrote %v, expected only the two of zone", paths)
 		}
 		credentials, err := client.LoadCredentials(filepath.Join(restored.Directory(), "restored-credentials", "zone.json"))
@@ -56,9 +55,13 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 			t.Fatalf("a request outside the credential's accounts returned %v, expected CODE_PERMISSION_DENIED", err)
 		}
 		instance.Close()
-		credentials.Token = oldToken.Token
-		if _, err := client.Dial(restored.ctx, client.Options{Credentials: credentials}); client.GetCode(err) != meridianv1.Code_CODE_UNAUTHENTICATED {
-			t.Fatalf("the old token of a restored ID returned %v, expected CODE_UNAUTHENTICATED", err)
+		for _, name := range []string{"service.json", "stolen.json"} {
+			oldCredentials, err := client.LoadCredentials(filepath.Join(old.Directory(), name))
+			requireNoError(t, err)
+			credentials.Token = oldCredentials.Token
+			if _, err := client.Dial(restored.ctx, client.Options{Credentials: credentials}); client.GetCode(err) != meridianv1.Code_CODE_UNAUTHENTICATED {
+				t.Fatalf("the old token of %s returned %v, expected CODE_UNAUTHENTICATED", name, err)
+			}
 		}
 		requireNoError(t, restored.Stop())
 	}
@@ -91,4 +94,29 @@ func (c *testCluster) waitUntilAllNodesListARevocation() {
 		}
 		return nil
 	})
+}
+
+func TestRestoredClusterReleasesTheQuotaSharesOfTheOldNodes(t *testing.T) {
+	mintMoney := func(c *testCluster, credentialPath string) error {
+		credentials, err := client.LoadCredentials(filepath.Join(c.Directory(), credentialPath))
+		requireNoError(t, err)
+		credentials.Addresses = c.Addresses()
+		shop, err := client.Dial(c.ctx, client.Options{Credentials: credentials})
+		requireNoError(t, err)
+		defer shop.Close()
+		_, err = shop.Call(c.ctx, client.NewTransaction(client.Party{Account: 1}, "sale").MintMoney(1, 1, 900).Request())
+		return err
+	}
+	old := startCluster(t, localcluster.Options{ShardCount: 2})
+	old.run("credential", "create", "shop", "--role=service", "--money-quota=1000", "--output", filepath.Join(old.Directory(), "shop.json"))
+	requireNoError(t, mintMoney(old, "shop.json"))
+	directory := old.takeBackup()
+	requireNoError(t, old.Stop())
+	restored := restoreCluster(t, directory)
+	// After the audit every shard has a leader and has committed an entry, so the mint needs no retry.
+	restored.run("audit")
+	requireNoError(t, mintMoney(restored, "restored-credentials/shop.json"))
+	if err := mintMoney(restored, "restored-credentials/shop.json"); client.GetCode(err) != meridianv1.Code_CODE_QUOTA_EXCEEDED {
+		t.Fatalf("a second mint of 900 under a quota of 1000 returned %v, expected CODE_QUOTA_EXCEEDED", err)
+	}
 }
