@@ -2,12 +2,14 @@ package backup_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
@@ -73,5 +75,21 @@ func TestVerifyCommandFindsWhatNoChecksumShows(t *testing.T) {
 			t.Fatalf("the checksums of %s have error %v: %s", verified, err, output)
 		}
 		assertCommandFails(t, expected, "backup", "verify", verified)
+	}
+}
+
+func TestCommandsNeedNoTemporaryDirectory(t *testing.T) {
+	workDirectory, clusterDirectory := t.TempDir(), t.TempDir()
+	commands := [][]string{{"restore", storedReleases[0].backupDirectory, "--old-cluster-dead", "--cluster-dir", clusterDirectory}}
+	// The first has format version 1, whose rows are verified too.
+	for _, release := range []int{0, len(storedReleases) - 1} {
+		commands = append(commands, []string{"backup", "verify", storedReleases[release].backupDirectory, "--work-dir", workDirectory})
+	}
+	for _, arguments := range commands {
+		command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), arguments...)
+		command.Env = append(os.Environ(), "TMPDIR="+filepath.Join(workDirectory, "absent"))
+		if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "absent") {
+			t.Errorf("meridian %v returned %v without a temporary directory: %s", arguments, err, output)
+		}
 	}
 }
