@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,9 @@ func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool,
 	if err := verifyOutputDirectory(path, allowedNames...); err != nil {
 		return false, err
 	}
+	if err := createSharedDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
+		return false, err
+	}
 	if err := wal.CreateDirectory(vfs.Default, path); err != nil {
 		return false, err
 	}
@@ -36,6 +40,23 @@ func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool,
 	}
 	setgidBit := info.Mode() & fs.ModeSetgid
 	return setgidBit != 0, setModeDurably(path, 0o700|setgidBit)
+}
+
+// createSharedDirectory creates path and its ancestors if they are missing, and lets the group read each of those that inherits the setgid bit.
+func createSharedDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		// The creation of the backup's own directory reports any other error.
+		return nil
+	}
+	if err := cmp.Or(createSharedDirectory(parent), os.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&fs.ModeSetgid == 0 {
+		return err
+	}
+	return setModeDurably(path, 0o750|fs.ModeSetgid)
 }
 
 // completeDirectory makes the shards' files in directory a backup.

@@ -59,3 +59,22 @@ func TestContinuousBackupInSetgidDirectoryIsReadableByItsGroup(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestCreatedParentsOfABackupAreSharedOnlyBelowASetgidDirectory(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	sharedRoot, privateRoot := createVolumeRoot(t, 0o710|fs.ModeSetgid), createVolumeRoot(t, 0o755)
+	c.run("backup", filepath.Join(sharedRoot, "2027", "01", "full"))
+	c.run("backup", filepath.Join(privateRoot, "2027", "full"))
+	location := filepath.Join(sharedRoot, "live", "continuous")
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	follower.stop()
+	for path, expected := range map[string]fs.FileMode{
+		sharedRoot: 0o710, sharedRoot + "/2027": 0o750, sharedRoot + "/2027/01": 0o750, sharedRoot + "/live": 0o750, privateRoot + "/2027": 0o700,
+	} {
+		info, err := os.Stat(path)
+		if requireNoError(t, err); info.Mode().Perm() != expected {
+			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expected)
+		}
+	}
+}
