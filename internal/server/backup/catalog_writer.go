@@ -82,8 +82,26 @@ func newCatalogWriter(store archive.Store, cluster ClusterIdentity, logger *slog
 
 // newReadRepository returns a repository whose reads tell an unreadable object from an outage. It is safe on any goroutine.
 func (w *catalogWriter) newReadRepository(ctx context.Context) repository {
+	return repository{w.newReadStore(ctx)}
+}
+
+func (w *catalogWriter) newReadStore(ctx context.Context) *readRetryingStore {
 	store := w.repository.store
-	return repository{&readRetryingStore{Store: store, ctx: ctx, verifyStore: func() error { return archive.VerifyStore(store, catalogDirectory) }}}
+	return &readRetryingStore{Store: store, ctx: ctx, verifyStore: func() error { return archive.VerifyStore(store, catalogDirectory) }}
+}
+
+// readListedIncrement is for the last increment, whose loss opens a gap. It takes the object for lost only after retryTimeout.
+func (w *catalogWriter) readListedIncrement(ctx context.Context, object archive.Object) (*meridianv1.BackupIncrement, error) {
+	store := w.newReadStore(ctx)
+	verifyStore := store.verifyStore
+	store.retriesAbsence, store.verifyStore = true, func() error {
+		// A later writer may have deleted the increment since the listing.
+		if err := w.repository.verifyEpoch(w.catalog); err != nil {
+			return err
+		}
+		return verifyStore()
+	}
+	return repository{store}.readIncrement(object)
 }
 
 // newVerifier is safe on any goroutine.
@@ -199,7 +217,7 @@ func (w *catalogWriter) readTail(ctx context.Context) error {
 	if last = w.catalog.getLast(); w.end == nil && last != (position{}) {
 		var increment *meridianv1.BackupIncrement
 		if err = newMissingObjectError(last.getIncrementName()); len(objects) > 0 {
-			increment, err = source.readIncrement(objects[len(objects)-1])
+			increment, err = w.readListedIncrement(ctx, objects[len(objects)-1])
 		}
 		switch err = source.confirmDamage(err); {
 		case isDamage(err):

@@ -318,3 +318,57 @@ func TestRetainedTimesSurviveFalseAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestFalseAbsenceOfTheLastIncrementOpensNoGap(t *testing.T) {
+	for _, duration := range []time.Duration{2 * incrementInterval, retryTimeout / 2} {
+		runSimulation(t, func(s *simulation) {
+			running, isReloaded := s.runCommand(settleTime+incrementInterval/2), new(atomic.Bool)
+			untilTime := time.Now().UnixNano()
+			// The empty listing makes the command load its catalog again, and read the last increment.
+			running.store.setFault(combineFaults(failCalls(operationRead, fs.ErrNotExist, "increments/"), func(called operation, name string) error {
+				if called == operationList && name == "catalog/" && !isReloaded.Swap(true) {
+					return errEmptyListing
+				}
+				return nil
+			}))
+			time.Sleep(duration)
+			running.store.setFault(nil)
+			time.Sleep(settleTime)
+			if s.stopAndRestore(running); !isReloaded.Load() {
+				s.Fatal("the command has not listed the catalogs")
+			}
+			s.assertOneChain()
+			s.assertRestorable(untilTime)
+		})
+	}
+}
+
+func TestAbsenceOfTheLastIncrementDuringAnOutageOpensNoGap(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.requireNoError(s.runCommand(settleTime).stop())
+		var checkCount atomic.Int32
+		// The store passes only the check with which the command starts.
+		running := s.startCommand(combineFaults(failCalls(operationRead, fs.ErrNotExist, "increments/"), func(called operation, name string) error {
+			if called == operationRead && strings.HasPrefix(name, "catalog/store-check-") && checkCount.Add(1) > 1 {
+				return fs.ErrNotExist
+			}
+			return nil
+		}))
+		time.Sleep(2 * retryTimeout)
+		running.store.setFault(nil)
+		time.Sleep(settleTime)
+		s.stopAndRestore(running)
+		s.assertOneChain()
+	})
+}
+
+func TestListedIncrementThatStaysAbsentEndsItsChain(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.requireNoError(s.runCommand(settleTime).stop())
+		running := s.startCommand(failCalls(operationRead, fs.ErrNotExist, s.getLastName(incrementDirectory)))
+		time.Sleep(2*retryTimeout + settleTime)
+		if point := s.stopAndRestore(running); point.base.position.chain != 2 {
+			s.Fatalf("the restore uses base %s, expected one of chain 2", point.base.id)
+		}
+	})
+}

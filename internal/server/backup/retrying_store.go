@@ -35,6 +35,8 @@ type readRetryingStore struct {
 	// verifyStore tells those apart for a writer. A read that fails while it fails too is not repeated, and is not errUnreadable.
 	// If it is nil, canReadOtherObject does so, and a read is also repeated during an outage.
 	verifyStore func() error
+	// retriesAbsence is for an object that a listing has just shown. The report that it does not exist then counts as a failed read.
+	retriesAbsence bool
 	// failureTime is that of the first failure since the last answer, or nil. The timeout of a read counts from it, so that
 	// consecutive unreadable objects take one timeout together.
 	failureTime atomic.Pointer[time.Time]
@@ -128,7 +130,7 @@ func (s *readRetryingStore) ReadObject(name string, offset, length int64, output
 	for isLast := false; ; {
 		content, err := s.readResuming(name, offset, length)
 		isRefused := isColdStorageError(err) || s.verifyStore == nil && errors.Is(err, fs.ErrPermission)
-		if err == nil || isRefused || errors.Is(err, fs.ErrNotExist) || errors.Is(err, history.ErrTruncatedObject) {
+		if err == nil || isRefused || errors.Is(err, fs.ErrNotExist) && !s.retriesAbsence || errors.Is(err, history.ErrTruncatedObject) {
 			if s.failureTime.Store(nil); err == nil {
 				_, err = output.Write(content)
 			}
@@ -149,14 +151,23 @@ func (s *readRetryingStore) ReadObject(name string, offset, length int64, output
 		}
 		if isLast = !now.Before(deadline); (isFirst || isLast) && !isOutage {
 			if s.verifyStore != nil && s.verifyStore() != nil {
-				return err
+				return describeInterruptedRead(err)
 			}
 			isOutage = s.verifyStore == nil && !s.canReadOtherObject(name)
 		}
 		if !isLast && monotonic.Sleep(s.ctx, retryInterval) != nil || s.ctx.Err() != nil {
-			return err
+			return describeInterruptedRead(err)
 		}
 	}
+}
+
+// describeInterruptedRead returns the error of a read that an outage or a cancellation has ended. That does not wrap
+// fs.ErrNotExist, which would make the object count as lost.
+func describeInterruptedRead(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the store has listed the object, but does not return it: %s", err.Error())
+	}
+	return err
 }
 
 // canReadOtherObject reports whether the store returns a byte of the oldest or newest object of a directory, other than failedName.
