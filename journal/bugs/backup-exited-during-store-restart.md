@@ -10,4 +10,4 @@
 
 **Cost.** A wrong address is logged at once, but ends the command only after 30 s.
 
-**Tests.** `TestCommandStartsDuringAShortOutageOfItsBucket`. `TestCommandReportsAWrongBucketAddressAtOnce` required the exit, and now requires the warning at once and the exit within 30 s.
+**Tests.** `TestCommandStartsDuringAShortOutageOfItsBucket`. `TestCommandReportsAWrongBucketAddressAndExitsWithinTheTimeout` required the exit, and now requires the warning at once and the exit within 30 s.

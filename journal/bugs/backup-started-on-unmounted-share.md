@@ -22,3 +22,4 @@ A command that starts there cannot tell, so the upgrade notes ask the operator t
 **Cost.** A second machine that uses the same path for another disk needs that directory once. The first start at a path is not protected, nor is a path that only an earlier release has used.
 
 **Tests.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`, `TestRunningCommandDoesNotContinueAnOlderBackupInItsMountPoint`. `TestEachLocationHasItsOwnReaderID` now creates `catalog` for its second backup at one path.
+`TestKnownIssueFirstFollowerWritesToTheMountPoint` shows the first start, and is expected to fail.

@@ -15,6 +15,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func (c *testCluster) waitForObjects(location, directory string, minCount int) {
@@ -65,6 +66,20 @@ func TestFollowerNeverWritesToTheMountPointOfItsLocation(t *testing.T) {
 	old.waitUntilRestorable(location)
 	follower.stop()
 	restoreLocation(t, location).assertBalance(1, 77)
+}
+
+func TestKnownIssueFirstFollowerWritesToTheMountPoint(t *testing.T) {
+	c, mountPoint := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	follower := c.startFollower(mountPoint)
+	c.waitUntilRestorable(mountPoint)
+	follower.stop()
+	// The mount of the empty share hides the files of the mount point.
+	requireNoError(t, errors.Join(os.Rename(mountPoint, filepath.Join(t.TempDir(), "hidden")), os.Mkdir(mountPoint, 0o700)))
+	var violation error
+	if output, err := runCommand(t, "backup", "verify", "--checksums-only", mountPoint); err != nil {
+		violation = fmt.Errorf("the command succeeded before its share was mounted, and the share has no backup: %s", output)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestFollowerReportsNoSuccessWithoutItsObjects(t *testing.T) {

@@ -22,31 +22,46 @@ func newTestCatalog(states ...recordState) *catalog {
 
 func TestRetentionPlan(t *testing.T) {
 	const verified, damaged, unreadable, cold = stateVerified, stateDamaged, stateUnreadable, stateCold
+	noFault, failedUpload, fullLocation := planInput{}, planInput{hasUploadFailed: true}, planInput{hasUploadFailed: true, isLocationFull: true}
 	for name, test := range map[string]struct {
-		states         []recordState
-		oldestTime     int64
-		isLocationFull bool
+		states     []recordState
+		oldestTime int64
+		faults     planInput
 		// expectedBases and expectedFirstRun have the sequences of what remains.
 		expectedBases    []uint64
 		expectedFirstRun uint64
 	}{
-		"two bases stay":                       {[]recordState{verified, verified, verified, damaged}, 100, false, []uint64{2, 3, 4}, 3},
-		"the period's first base stays":        {[]recordState{verified, verified, verified, verified}, 25, false, []uint64{2, 3, 4}, 3},
-		"a damaged base is not counted":        {[]recordState{verified, damaged, verified}, 25, false, []uint64{1, 2, 3}, 2},
-		"an unreadable base is not counted":    {[]recordState{verified, unreadable, verified}, 25, false, []uint64{1, 2, 3}, 2},
-		"an unusable base expires":             {[]recordState{verified, unreadable, verified}, 30, false, []uint64{1, 3}, 2},
-		"a cold base counts before a verified": {[]recordState{cold, cold, cold, verified}, 25, false, []uint64{2, 3, 4}, 3},
-		"a cold base does not count alone":     {[]recordState{cold, cold, cold}, 100, false, []uint64{1, 2, 3}, 1},
-		"a running base is not counted":        {[]recordState{verified, verified, stateUploading}, 100, false, []uint64{1, 2, 3}, 2},
-		"a damaged base yields its space":      {[]recordState{verified, unreadable, damaged}, 0, true, []uint64{1, 2}, 1},
-		"the only base stays although damaged": {[]recordState{damaged}, 100, true, []uint64{1}, 1},
+		"two bases stay":                        {[]recordState{verified, verified, verified, damaged}, 100, noFault, []uint64{2, 3, 4}, 3},
+		"the period's first base stays":         {[]recordState{verified, verified, verified, verified}, 25, noFault, []uint64{2, 3, 4}, 3},
+		"a damaged base is not counted":         {[]recordState{verified, damaged, verified}, 25, noFault, []uint64{1, 2, 3}, 2},
+		"an unreadable base is not counted":     {[]recordState{verified, unreadable, verified}, 25, noFault, []uint64{1, 2, 3}, 2},
+		"an unusable base expires":              {[]recordState{verified, unreadable, verified}, 30, noFault, []uint64{1, 3}, 2},
+		"a cold base counts before a verified":  {[]recordState{cold, cold, cold, verified}, 25, noFault, []uint64{2, 3, 4}, 3},
+		"a cold base does not count alone":      {[]recordState{cold, cold, cold}, 100, noFault, []uint64{1, 2, 3}, 1},
+		"a running base is not counted":         {[]recordState{verified, verified, stateUploading}, 100, noFault, []uint64{1, 2, 3}, 2},
+		"a damaged base yields its space":       {[]recordState{verified, unreadable, damaged}, 0, fullLocation, []uint64{1, 2}, 1},
+		"a failed upload frees no damaged base": {[]recordState{verified, unreadable, damaged}, 0, failedUpload, []uint64{1, 2, 3}, 1},
+		"a full location alone frees it":        {[]recordState{verified, unreadable, damaged}, 0, planInput{isLocationFull: true}, []uint64{1, 2}, 1},
+		"the only base stays although damaged":  {[]recordState{damaged}, 100, fullLocation, []uint64{1}, 1},
 	} {
 		c := newTestCatalog(test.states...)
-		_, obsoleteNames := planExpiry(c, planInput{clusterTime: test.oldestTime + 1, retention: 1, hasUploadFailed: test.isLocationFull, isLocationFull: test.isLocationFull})
+		input := test.faults
+		input.clusterTime, input.retention = test.oldestTime+1, 1
+		_, obsoleteNames := planExpiry(c, input)
 		c.removeRecords(obsoleteNames...)
 		isExpected := func(base record, sequence uint64) bool { return base.First.sequence == sequence }
 		if !slices.EqualFunc(c.Bases, test.expectedBases, isExpected) || c.Runs[0].First.sequence != test.expectedFirstRun {
 			t.Errorf("%s: %v and %v remain, expected the bases %v and the increments from %d", name, c.Bases, c.Runs, test.expectedBases, test.expectedFirstRun)
+		}
+	}
+}
+
+func TestOnlyAFailedUploadExpiresBasesDespiteALostRun(t *testing.T) {
+	for _, input := range []planInput{{}, {isLocationFull: true}, {hasUploadFailed: true}} {
+		c := newTestCatalog(stateVerified, stateVerified, stateVerified)
+		c.Runs[len(c.Runs)-1].State, input.clusterTime, input.retention = stateDamaged, 100, 1
+		if _, obsoleteNames := planExpiry(c, input); (len(obsoleteNames) > 0) != input.hasUploadFailed {
+			t.Errorf("with hasUploadFailed = %t and isLocationFull = %t, %v are obsolete", input.hasUploadFailed, input.isLocationFull, obsoleteNames)
 		}
 	}
 }

@@ -341,7 +341,7 @@ func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
 	}
 }
 
-func TestCommandReportsAWrongBucketAddressAtOnce(t *testing.T) {
+func TestCommandReportsAWrongBucketAddressAndExitsWithinTheTimeout(t *testing.T) {
 	for refusal, maxDuration := range map[error]time.Duration{errConnectionRefused: retryTimeout + retryInterval, &url.Error{Op: "Get", Err: http.ErrSchemeMismatch}: 0} {
 		runSimulation(t, func(s *simulation) {
 			var log strings.Builder
