@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -73,7 +74,8 @@ func newRestoreCommand() *cobra.Command {
 			if nodeFlags != "" {
 				fmt.Fprintln(command.OutOrStdout(), "ARCHIVE is the old nodes' --archive. It holds history that the backup does not.")
 			}
-			printDeferredHistory(command, source)
+			printDeferredHistory(command, source, flags.replay.download.ArchiveLocation)
+			warnOfOutdatedCredentials(command, source.Manifest.Credentials)
 			directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
 			if files, _ := os.ReadDir(directory); len(files) > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Give the holders of the old cluster's %d other credentials their new files from %s.\n", len(files), directory)
@@ -189,11 +191,31 @@ func (f *replayFlags) replayPoint(command *cobra.Command, point *backup.RestoreP
 	return source, nil
 }
 
-func printDeferredHistory(command *cobra.Command, source *backup.Backup) {
+func printDeferredHistory(command *cobra.Command, source *backup.Backup, archiveLocation string) {
 	bytesByLocation := source.SumDeferredBytes()
 	for _, location := range slices.Sorted(maps.Keys(bytesByLocation)) {
-		fmt.Fprintf(command.OutOrStdout(), "Every initial node must be able to read %s, from which they fetch %s of old history while they serve.\n"+
-			"Keep it until `meridian status` no longer says so.\n", location, humanize.IBytes(uint64(bytesByLocation[location])))
+		advice := "Keep it until `meridian status` no longer says so."
+		if location == archiveLocation {
+			advice = "Keep it afterwards too: it is the restored cluster's redundant archive."
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Every initial node must be able to read %s, from which they fetch %s of old history while they serve.\n%s\n",
+			location, humanize.IBytes(uint64(bytesByLocation[location])), advice)
+	}
+}
+
+// warnOfOutdatedCredentials names the restored credentials that a rotation had not reissued. The nodes of 57a4dd7e list
+// those as valid also after its finish.
+func warnOfOutdatedCredentials(command *cobra.Command, credentials []*meridianv1.Credential) {
+	var latestGeneration uint32
+	for _, credential := range credentials {
+		latestGeneration = max(latestGeneration, credential.KeyGeneration)
+	}
+	for _, credential := range credentials {
+		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= time.Now().UnixNano()
+		if credential.KeyGeneration < latestGeneration && !credential.Revoked && !isExpired && credential.Role != meridianv1.Role_ROLE_JOIN {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: credential %q (ID %d) has a new token, but was not reissued in the old cluster's last rotation. "+
+				"Revoke it if that had locked it out.\n", credential.Name, credential.Id)
+		}
 	}
 }
 

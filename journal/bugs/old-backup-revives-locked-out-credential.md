@@ -7,6 +7,6 @@
 **Cause.** Only later nodes list such a credential as revoked, and a manifest does not record whether a rotation has finished.
 
 **Not fixed.** Omitting each credential below the backup's highest key generation would also drop, for good, the valid ones of a rotation in progress.
-For new backups of old nodes, the command could ask for the trusted generation. That was not built, and would not help the backups that exist.
+Nor can a later command ask old nodes: their only call that names a generation takes a step of the rotation. The restore warns of each such credential, so that the operator can revoke it.
 
-**Test.** `TestKnownIssueOldBackupRevivesALockedOutCredential`, which is expected to fail.
+**Test.** `TestKnownIssueOldBackupRevivesALockedOutCredential`, which is expected to fail. `TestRestoreWarnsOfEachValidCredentialOfAnEarlierKey` tests the warning.
