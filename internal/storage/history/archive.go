@@ -70,7 +70,7 @@ type Archive struct {
 	// ListObjectNames returns the names in Store that start with prefix. It blocks.
 	ListObjectNames func(prefix string) ([]string, error)
 	// VerifyStore, if it is not nil, returns an error while the objects that Store returns may not be the archive's. Advance then
-	// stores and deletes nothing, and reports no object to a backup. It blocks.
+	// stores and deletes no object or segment, and reports no object to a backup. It blocks.
 	VerifyStore func() error
 	// ProgressCount rises while Advance reads a segment or an object.
 	ProgressCount atomic.Uint64
@@ -198,11 +198,12 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 			a.logs.Delete(log)
 			continue
 		}
-		if !isStoreVerified {
-			continue
+		advance := log.checkIndexes
+		if isStoreVerified {
+			a.ProgressCount.Add(1)
+			advance = log.advanceArchive
 		}
-		a.ProgressCount.Add(1)
-		isAdvanced, logError := log.advanceArchive()
+		isAdvanced, logError := advance()
 		if errors.Is(logError, platform.ErrCorrupt) {
 			logError = log.reportReadError(logError)
 		}

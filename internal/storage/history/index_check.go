@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,6 +41,13 @@ func (v *version) mayHaveHadGap(listed *run) bool {
 // needsArchivedRun reports whether current searches the archived run listed, or is due to.
 func (l *Log) needsArchivedRun(current *version, listed *run) bool {
 	return l.isArchiveRedundant() || listed.objects.firstAddress < current.firstLocalAddress
+}
+
+// checkIndexes is the part of advanceArchive that only reads the store. Searches wait for it, so it also runs on an unverified store.
+func (l *Log) checkIndexes() (hasAdvanced bool, err error) {
+	hasAdvanced, err = l.runWithVersion(l.checkIndex)
+	hasCheckedFetched, fetchedError := l.runWithVersion(l.advanceFetchedIndexCheck)
+	return hasAdvanced || hasCheckedFetched, errors.Join(err, fetchedError)
 }
 
 // checkIndex does one step of the check of one archived run, and reports whether it has. The runs that searches wait for are the

@@ -242,3 +242,18 @@ func TestKnownIssueFutureRequestIDInAGapIsTakenForNew(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, f.findWrongAbsence(f.log, future))
 }
+
+func TestIndexOfAnEarlierReleaseIsCheckedInAnUnconfirmedStore(t *testing.T) {
+	replicas := newAgedReplicaSet(t, newMemoryStore())
+	replicas.rewriteAsEarlierRelease(0)
+	f, errUnconfirmed := replicas[0], errors.New("the directory is not confirmed")
+	if f.log.FindMissingHistory() == nil {
+		t.Fatal("the index is trusted before its check")
+	}
+	f.options.Archive.VerifyStore = func() error { return errUnconfirmed }
+	f.advanceArchiveUntil(func() bool { return f.log.FindMissingHistory() == nil })
+	assertAllRequests(t, f.log, f.records)
+	if hasAdvanced, err := f.options.Archive.Advance(); hasAdvanced || !errors.Is(err, errUnconfirmed) {
+		t.Errorf("Advance returned %t and %v after the check, expected false and %v", hasAdvanced, err, errUnconfirmed)
+	}
+}
