@@ -8,6 +8,8 @@
 
 **Fix.** A burned unit whose origin is deferred is restored to the account that lost it, and nothing in its past is reversed. Letting the narrow selection's units leave last would not cover a craft whose other input is found later. Refusing the wider flags would leave the incident uncorrected for good.
 
+This applies [only to wider flags](correction-deferral-undid-a-correction.md).
+
 **Cost.** The restored units are minted again and not traced. The plan lists them among its deferrals.
 
 **Test.** `checkBurnOfBarteredUnitsIsUndone` in `TestCorrections` fails without the fix.

@@ -20,10 +20,14 @@ type metadata struct {
 	// PlanTimestamp identifies the plan. IsLast is true if the transaction completes its step.
 	PlanTimestamp int64 `json:"plan,string"`
 	IsLast        bool  `json:"last"`
+	// RuleVersion is 0 for releases up to 57a4dd7e, which also corrected what is deferred now.
+	RuleVersion int `json:"rules,omitempty"`
 }
 
+const currentRuleVersion = 1
+
 func (t *trace) encodeMetadata(planTimestamp int64, isLast bool) []byte {
-	encoded, _ := json.Marshal(metadata{t.ticket, t.selection.makeStoredSelection(), planTimestamp, isLast}) // It has only numbers and strings.
+	encoded, _ := json.Marshal(metadata{t.ticket, t.selection.makeStoredSelection(), planTimestamp, isLast, currentRuleVersion}) // It has only numbers and strings.
 	return encoded
 }
 
@@ -82,6 +86,8 @@ type accountCorrections struct {
 	// lastPosition is that of the last correction, and positionBeforeCatalog that of the last one before the latest catalog.
 	lastPosition, positionBeforeCatalog position
 	total                               changes
+	// legacyPlanTimestamp is that of the last plan with rule version 0 and with all of the trace's selection, or 0.
+	legacyPlanTimestamp int64
 	// byPlan and completedPlans are indexed by the plan's timestamp.
 	byPlan         map[int64]changes
 	completedPlans map[int64]bool
@@ -99,6 +105,8 @@ type correctedLot struct {
 	holderKey
 	itemID   uint64
 	position position
+	// hasSameSelection is true if that correction had all of the trace's selection.
+	hasSameSelection bool
 }
 
 // applyCorrection applies a correction of any ticket.
@@ -114,7 +122,7 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 		for _, corrected := range burned.lots {
 			if counts := getOrCreate(t.flows, burned.itemType); edit.isOwnCorrection {
 				addInt64(&counts.corrected, corrected.quantity)
-				t.correctedLots = append(t.correctedLots, correctedLot{corrected, holderKey{burned.account, burned.itemType}, burned.itemID, getPosition(edit.record)})
+				t.correctedLots = append(t.correctedLots, correctedLot{corrected, holderKey{burned.account, burned.itemType}, burned.itemID, getPosition(edit.record), t.isWithinSelection(stored)})
 			} else {
 				addInt64(&counts.correctedElsewhere, corrected.quantity)
 			}
@@ -129,6 +137,9 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
 	applied := getOrCreate(t.corrections, edit.record.Actor)
 	applied.lastPosition = getPosition(edit.record)
+	if stored.RuleVersion == 0 && t.isWithinSelection(stored) {
+		applied.legacyPlanTimestamp = max(applied.legacyPlanTimestamp, stored.PlanTimestamp)
+	}
 	if applied.transactionCount++; applied.total == nil {
 		applied.total, applied.byPlan, applied.completedPlans = changes{}, map[int64]changes{}, map[int64]bool{}
 	}

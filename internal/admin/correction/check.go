@@ -59,6 +59,8 @@ type planChecker struct {
 	burnedStacks map[uint64]bool
 	// upgrades has, for such a stack, the transaction that has set its attributes at a cost.
 	upgrades map[uint64]uint64
+	// isApplied is true once the feed has had a correction of the ticket with all of the plan's selection.
+	isApplied bool
 }
 
 // checkPlan reads the feed up to the position of plan, which is its timestamp and lastTransactionID. It fails unless
@@ -74,7 +76,7 @@ func checkPlan(ctx context.Context, ledger *client.Client, plan *Plan, lastTrans
 		}
 	}
 	for _, reversed := range plan.Reversals {
-		if reversed.Rule != ruleMint {
+		if reversed.Rule != ruleMint && reversed.Rule != ruleRetained {
 			c.unchecked[reversed.TransactionID] = append(c.unchecked[reversed.TransactionID], reversed)
 		}
 	}
@@ -101,6 +103,8 @@ func checkPlan(ctx context.Context, ledger *client.Client, plan *Plan, lastTrans
 func (c *planChecker) checkRecord(record *meridianv1.TransactionRecord) error {
 	if stored, isCorrection := parseMetadata(record, kindCorrection); isCorrection {
 		if string(stored.Ticket) == c.plan.Ticket {
+			own := c.plan.Selection.makeStoredSelection()
+			c.isApplied = c.isApplied || stored.Selection.includes(&own)
 			c.addCorrection(record)
 		}
 		return nil
@@ -125,7 +129,7 @@ func (c *planChecker) checkRecord(record *meridianv1.TransactionRecord) error {
 // addSelectedMints adds the mints of record to selected, for their accounts and for all, unless something was given for them that
 // no reversal of a sale returns. Money may also be taken where record has paid it.
 func (c *planChecker) addSelectedMints(record *meridianv1.TransactionRecord, isSale bool) {
-	isMinted, contractID := map[uint32]bool{}, findCreatedContract(record)
+	isMinted, contractID := map[uint32]bool{}, findFreeContract(record)
 	isCovered := isSale || readTransactionEvidence(record).isFreeOfCost(&c.plan.Selection)
 	for _, effect := range record.Effects {
 		if c.plan.Selection.hasMint(effect) && (isCovered || isContractMint(effect, contractID)) {
@@ -163,6 +167,9 @@ func (c *planChecker) checkTotals() error {
 	// unexplained becomes the reversals minus the earlier corrections and the steps.
 	unexplained := assetTotals{}
 	for _, reversed := range c.plan.Reversals {
+		if reversed.Rule == ruleRetained && !c.isApplied {
+			return fmt.Errorf("it retains corrections, and ticket %q has none with this selection", c.plan.Ticket)
+		}
 		for _, adjustment := range reversed.Adjustments {
 			key := adjustment.getAsset()
 			if unexplained.addAmount(key, adjustment.Change); reversed.Rule != ruleMint {

@@ -80,6 +80,12 @@ func TestCorrections(t *testing.T) {
 		"a hashed item list undoes no other correction":        checkItemListUndoesNoCorrection,
 		"a ticket from before the start refuses the second":    checkEarlierTicketRefusesSecond,
 		"a later ticket that was accepted keeps its craft":     checkAcceptedLaterTicketKeepsItsCraft,
+		"a selected job is not burned without its inputs":      checkSelectedJobKeepsItsInputs,
+		"a legacy chargeback is retained":                      checkLegacyChargebackIsRetained,
+		"a legacy burn is retained":                            checkLegacyBurnIsRetained,
+		"a legacy shared craft is retained":                    checkLegacySharedCraftIsRetained,
+		"a repeated ticket keeps a craft deferred":             checkRepeatedTicketKeepsCraftDeferred,
+		"shared loot is burned":                                checkSharedLootIsBurned,
 		"the check refuses each wrong plan":                    checkWrongPlansAreRefused,
 	} {
 		index += 10

@@ -17,6 +17,12 @@ type Deferral struct {
 	Reason string `json:"reason"`
 }
 
+// deferredMint is the deferral of the money that a transaction has minted at timestamp.
+type deferredMint struct {
+	Deferral
+	timestamp int64
+}
+
 // findDeferralReason returns why the faulty units of h must stay untouched, or "".
 func (h *holding) findDeferralReason() (reason string) {
 	for _, faulty := range h.lots {
@@ -36,7 +42,13 @@ func (t *trace) visitCorrectableHoldings(visit func(held Holding, account uint64
 
 // listDeferrals returns the deferred holdings, money and earlier burns, and the faulty inputs of the crafts that are shared, or deferred sales to a vendor.
 func (t *trace) listDeferrals() []Deferral {
-	deferrals := slices.Clone(t.deferredMoney)
+	var deferrals []Deferral
+	for _, minted := range t.deferredMoney {
+		if t.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
+			minted.Reason = "what was charged back earlier is not returned; " + minted.Reason
+		}
+		deferrals = append(deferrals, minted.Deferral)
+	}
 	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
 		if reason := units.findDeferralReason(); reason != "" {
 			deferrals = append(deferrals, Deferral{Account: ID(account), ItemType: itemType, Holding: held, Reason: reason})
@@ -45,7 +57,11 @@ func (t *trace) listDeferrals() []Deferral {
 	for _, corrected := range t.correctedLots {
 		if reason := corrected.origin.deferralReason; reason != "" {
 			held := Holding{ItemID: ID(corrected.itemID), Quantity: corrected.quantity}
-			deferrals = append(deferrals, Deferral{Account: ID(corrected.account), ItemType: corrected.itemType, Holding: held, Reason: "burned earlier, and restored; " + reason})
+			outcome := "burned earlier, and restored; "
+			if corrected.hasSameSelection {
+				outcome = "burned earlier, and not restored; "
+			}
+			deferrals = append(deferrals, Deferral{Account: ID(corrected.account), ItemType: corrected.itemType, Holding: held, Reason: outcome + reason})
 		}
 	}
 	for _, source := range t.origins {

@@ -23,13 +23,19 @@ func (t *trace) recordTicket(stored metadata, recordPosition position, isRegistr
 	switch {
 	case t.isAuxiliary:
 	case stored.Ticket == t.ticket:
-		if own := t.selection.makeStoredSelection(); stored.Selection.includes(&own) {
+		if t.isWithinSelection(stored) {
 			t.ownPositions = append(t.ownPositions, recordPosition)
 		}
 	case isRegistration || len(t.otherRegistrations[stored.Ticket]) == 0:
 		t.otherRegistrations[stored.Ticket] = append(t.otherRegistrations[stored.Ticket], registration{recordPosition, stored.Selection})
 		t.setOtherTrace(stored)
 	}
+}
+
+// isWithinSelection reports whether the selection of stored includes that of the trace, so that the trace's flags are not wider.
+func (t *trace) isWithinSelection(stored metadata) bool {
+	own := t.selection.makeStoredSelection()
+	return stored.Selection.includes(&own)
 }
 
 func (t *trace) setOtherTrace(stored metadata) {
@@ -54,7 +60,11 @@ func (t *trace) loadEarlierTickets(ctx context.Context) error {
 		}
 		// The newest registration of each ticket comes first.
 		for _, record := range response.History.GetRecords() {
-			if stored, isValid := parseMetadata(record, kindRegistration); isValid && stored.Ticket != t.ticket && t.otherTraces[stored.Ticket] == nil {
+			stored, isValid := parseMetadata(record, kindRegistration)
+			if _, isListed := t.earlierSelections[stored.Ticket]; !isValid || isListed || stored.Ticket == t.ticket {
+				continue
+			}
+			if t.earlierSelections[stored.Ticket] = stored.Selection; t.otherTraces[stored.Ticket] == nil {
 				stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), record.Timestamp+1)
 				t.setOtherTrace(stored)
 			}
@@ -78,6 +88,10 @@ func (t *trace) findPriorityEnd(ticket tickets.ID) position {
 		return t.ownPositions[0]
 	}
 	latest := &registrations[len(registrations)-1].selection
+	if earlier, isListed := t.earlierSelections[ticket]; isListed && earlier.includes(latest) {
+		// The other was applied first, and its registrations in the feed only repeat that selection.
+		return t.ownPositions[0]
+	}
 	// The index is valid, since a selection includes itself.
 	first := registrations[slices.IndexFunc(registrations, func(listed registration) bool { return listed.selection.includes(latest) })].position
 	if slices.ContainsFunc(t.ownPositions, func(own position) bool { return own.timestamp >= latest.StartTimestamp && first.isAfter(own) }) {

@@ -15,6 +15,8 @@ const (
 	ruleGift  = "gift"
 	ruleSale  = "sale"
 	ruleCraft = "craft"
+	// ruleRetained has the net changes of earlier corrections with the same selection that stand although their units or money are deferred.
+	ruleRetained = "retained"
 )
 
 // Reversal is what a correction undoes of one transaction or fill, or with the rule "mint" of the plain faulty mints of one account.
@@ -71,6 +73,8 @@ type reversal struct {
 	craftReasons map[*craft]string
 	// restorations await the attributes of their items.
 	restorations []restoration
+	// includesRetained is true in the pass that also reverses the past of the retained corrections.
+	includesRetained bool
 }
 
 // restoration is restoredQuantity units of what the transaction at position has burned.
@@ -94,6 +98,7 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 		deferredCount = len(r.craftReasons)
 		r.reverseOrigins()
 	}
+	r.retainCorrectedUnits()
 	if err := r.addRestorations(ctx); err != nil {
 		return nil, err
 	}
@@ -107,6 +112,7 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 			}
 		}
 	}
+	r.retainChargebacks()
 	return r, nil
 }
 
@@ -151,10 +157,10 @@ func (r *reversal) reverseOrigins() {
 		source.hasCorrectedUnits = false
 	}
 	for _, corrected := range r.correctedLots {
-		if corrected.origin.deferralReason == "" {
+		if corrected.origin.deferralReason == "" || corrected.hasSameSelection && r.includesRetained {
 			corrected.origin.undoUnits(new(big.Rat).SetInt64(corrected.quantity), true)
-		} else {
-			// Wider flags or a later release have found a past of these units that cannot be reversed, so their holder gets them back.
+		} else if !corrected.hasSameSelection {
+			// Wider flags have found a past of these units that cannot be reversed, so their holder gets them back.
 			burned := input{account: corrected.account, itemID: corrected.itemID, itemType: corrected.itemType}
 			r.restorations = append(r.restorations, restoration{burned, big.NewInt(corrected.quantity), corrected.position})
 		}
@@ -235,7 +241,7 @@ func (r *reversal) reverseMoney(entry *Reversal, moneyChanges []moneyChange, sha
 func (r *reversal) findCraftShare(source *origin) *big.Rat {
 	made, share := source.craft, new(big.Rat)
 	if made.outputQuantity.Sign() == 0 {
-		if source.deferralReason == "" && source.catalogReason == "" {
+		if source.deferralReason == "" && source.catalogReason == "" || r.includesRetained && r.isRetainedVendorSale(source) {
 			share.SetInt64(1)
 		}
 		return share

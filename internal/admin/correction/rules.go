@@ -127,12 +127,12 @@ func (x *transactionTerms) isPlainMint(selection *Selection) bool {
 		return false
 	case x.hasOnlyMints():
 		return true
-	case x.hasTermType(termMintShipment):
-		return !x.hasTermType(termShipment) && x.findSoldQuantity() > 0
+	case x.hasTermType(termMintShipment) && x.findSoldQuantity() > 0:
+		return !x.hasTermType(termShipment)
 	}
 	return !slices.ContainsFunc(x.moneyChanges, func(change moneyChange) bool { return change.amount.Sign() < 0 }) && x.hasOnlyTerms(func(listed term) bool {
 		switch listed.termType {
-		case termItemMint, termMoneyMint, termReceipt:
+		case termItemMint, termMoneyMint, termMintShipment, termReceipt:
 			return true
 		case termPayment, termMoneyBurn:
 			return selection.hasCurrency(listed.currency) && x.hasTerm[partyTerm{termMoneyMint, listed.party}]

@@ -132,12 +132,17 @@ func (x *transactionTerms) hasOnlyTerms(isAllowed func(term) bool) bool {
 	return !slices.ContainsFunc(x.terms, func(listed term) bool { return !isAllowed(listed) })
 }
 
-// findMintedStacks returns the IDs of the stacks that record mints, except those that absorb another, which may have older units.
+// findMintedStacks returns the IDs of the stacks that record mints, or splits from those, except those that absorb another, which may have older units.
 func findMintedStacks(record *meridianv1.TransactionRecord) map[uint64]bool {
 	isMinted := map[uint64]bool{}
 	for _, effect := range record.Effects {
 		if effect.Type == itemMinted || effect.Type == itemMerged {
 			isMinted[effect.ItemId] = effect.Type == itemMinted
+		}
+	}
+	for _, effect := range record.Effects {
+		if _, isListed := isMinted[effect.RelatedItemId]; effect.Type == itemSplit && !isListed {
+			isMinted[effect.RelatedItemId] = isMinted[effect.ItemId]
 		}
 	}
 	return isMinted

@@ -61,6 +61,14 @@ func findCreatedContract(record *meridianv1.TransactionRecord) uint64 {
 	return 0
 }
 
+// findFreeContract is findCreatedContract for an offer. It returns 0 for a job, whose contract item costs the inputs and the fee.
+func findFreeContract(record *meridianv1.TransactionRecord) uint64 {
+	if record.Kind == kindJobStart {
+		return 0
+	}
+	return findCreatedContract(record)
+}
+
 // isContractMint reports whether mint creates the contract item contractID or a courier's package in it, neither of which is paid for.
 func isContractMint(mint *meridianv1.Effect, contractID uint64) bool {
 	return contractID != 0 && mint.Type == itemMinted && (mint.ItemId == contractID || mint.ContainerId == contractID)

@@ -25,7 +25,7 @@ func (e *stackEdit) isSelectedMint(effect *meridianv1.Effect) bool {
 // applyTransaction applies a transaction of the game that has a faulty mint or changes a faulty stack.
 func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
 	edit.terms = readTerms(edit.record)
-	edit.isPlainMint, edit.createdContractID = edit.terms.isPlainMint(&t.selection), findCreatedContract(edit.record)
+	edit.isPlainMint, edit.createdContractID = edit.terms.isPlainMint(&t.selection), findFreeContract(edit.record)
 	if err := edit.findCraft(ctx); err != nil {
 		return err
 	}
@@ -203,7 +203,8 @@ func (e *stackEdit) recordFaultyMoney() {
 		}
 		reason := e.findMintDeferralReason(effect)
 		if isFree[effect.Currency] = reason == ""; reason != "" {
-			t.deferredMoney = append(t.deferredMoney, Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason})
+			deferral := Deferral{Account: ID(effect.Account), Currency: effect.Currency, Holding: Holding{Quantity: effect.Amount}, Reason: reason}
+			t.deferredMoney = append(t.deferredMoney, deferredMint{deferral, e.record.Timestamp})
 		}
 	}
 	for _, change := range e.terms.moneyChanges {
@@ -251,7 +252,7 @@ func (e *stackEdit) recordTransfers() {
 	if isSale {
 		recorded.moneyChanges = terms.moneyChanges
 	}
-	hasOnlyMints, isGiftBySender := terms.hasOnlyMints(), map[uint64]bool{}
+	isGiftBySender := map[uint64]bool{}
 	for _, sent := range terms.shipments {
 		arrived := e.trace.stacks[sent.itemID]
 		if arrived == nil {
@@ -259,7 +260,7 @@ func (e *stackEdit) recordTransfers() {
 		}
 		event := origin{transfer: recorded, sender: sent.sender, holder: holderKey{sent.recipient, sent.itemType}}
 		if _, isKnown := isGiftBySender[sent.sender]; !isKnown {
-			isGiftBySender[sent.sender] = hasOnlyMints || terms.isGift(terms.findParty(sent.sender))
+			isGiftBySender[sent.sender] = e.isPlainMint || terms.hasOnlyMints() || terms.isGift(terms.findParty(sent.sender))
 		}
 		// The reversal of a craft includes the payments for its outputs.
 		if !isSale && !isGiftBySender[sent.sender] && (e.craftOrigin == nil || !sent.isMinted) {

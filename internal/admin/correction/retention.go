@@ -1,0 +1,89 @@
+package correction
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+)
+
+// A deferral means that nothing more is done. What a correction with the same selection has done to units or money that are deferred
+// now, by later rules or for another ticket, is retained: the plan neither mints them again nor takes back what was returned for them.
+
+// hasLegacyCorrection reports whether a plan with rule version 0 and the same selection, from timestamp or later, has corrected account.
+func (t *trace) hasLegacyCorrection(account uint64, timestamp int64) bool {
+	return t.corrections[account] != nil && t.corrections[account].legacyPlanTimestamp >= timestamp
+}
+
+// isRetainedVendorSale reports whether the craft source is a deferred sale to a vendor that rule version 0 has charged back.
+func (t *trace) isRetainedVendorSale(source *origin) bool {
+	made := source.craft
+	return made.isVendorSale && source.deferralReason != "" && slices.ContainsFunc(made.mintedMoney, func(minted moneyChange) bool {
+		return t.hasLegacyCorrection(minted.account, made.position.timestamp)
+	})
+}
+
+// retainCorrectedUnits repeats the last pass with the retained corrections. No rule covers their past, so the entries stay
+// those of the last pass, and one with ruleRetained has the difference.
+func (r *reversal) retainCorrectedUnits() {
+	if !slices.ContainsFunc(r.correctedLots, func(corrected correctedLot) bool {
+		return corrected.hasSameSelection && corrected.origin.deferralReason != ""
+	}) &&
+		!slices.ContainsFunc(r.origins, func(source *origin) bool { return source.craft != nil && r.isRetainedVendorSale(source) }) {
+		return
+	}
+	coveredEntries := r.entries
+	r.includesRetained = true
+	r.reverseOrigins()
+	differences := sumAdjustments(r.entries)
+	for key, covered := range sumAdjustments(coveredEntries) {
+		differences.addAmount(key, covered.Neg(covered))
+	}
+	r.entries = coveredEntries
+	for _, key := range slices.SortedFunc(maps.Keys(differences), func(left, right asset) int {
+		return cmp.Or(cmp.Compare(left.account, right.account), cmp.Compare(left.itemType, right.itemType), cmp.Compare(left.currency, right.currency))
+	}) {
+		if differences[key].Sign() != 0 {
+			entry := r.getEntry(reversalKey{rule: ruleRetained})
+			entry.Adjustments = append(entry.Adjustments, Adjustment{key.account, key.itemType, key.currency, differences[key]})
+		}
+	}
+}
+
+func sumAdjustments(entries map[reversalKey]*Reversal) assetTotals {
+	totals := assetTotals{}
+	for _, entry := range entries {
+		for _, adjustment := range entry.Adjustments {
+			totals.addAmount(adjustment.getAsset(), adjustment.Change)
+		}
+	}
+	return totals
+}
+
+// retainChargebacks lowers each refund that is due by the account's deferred mints of money that rule version 0 has charged back.
+func (r *reversal) retainChargebacks() {
+	charged := walletAmounts{}
+	for _, minted := range r.deferredMoney {
+		if r.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
+			charged.addAmount(uint64(minted.Account), minted.Currency, minted.Quantity)
+		}
+	}
+	for _, source := range r.origins {
+		made := source.craft
+		if made == nil || made.isVendorSale || source.deferralReason == "" || source.undoneQuantity.Sign() != 0 {
+			continue
+		}
+		for _, minted := range made.mintedMoney {
+			if r.hasLegacyCorrection(minted.account, made.position.timestamp) {
+				total := getOrCreate(charged, minted.walletKey)
+				total.Add(total, minted.amount)
+			}
+		}
+	}
+	for _, minted := range charged.listChanges() {
+		if refund := r.due[minted.account][changeKey{changeType: changeWallet, asset: minted.currency}]; refund != nil && refund.Sign() > 0 {
+			minted.amount = new(big.Int).Set(slices.MinFunc([]*big.Int{minted.amount, refund}, (*big.Int).Cmp))
+			r.reverseMoney(r.getEntry(reversalKey{rule: ruleRetained}), []moneyChange{minted}, big.NewRat(1, 1))
+		}
+	}
+}
