@@ -44,3 +44,8 @@ Copies of the whole package on two cores then failed `TestDisabledRoutingAsksFor
 With the old assertions alone, the fourth change passed, and the next four passed over gRPC, whose keepalive replaces a stalled connection after 15 s. Simulated time allows upper bounds on delays, so those tests now have them.
 
 **Cost.** Three options that only tests set, and an indirect call for the event loop's clock.
+
+## A later failure
+
+At a load average of 150, `TestFailoverResendsPendingCalls/silent/go` failed once: the retry reached the first node. By reading, the dial of the second had taken over 250 ms, so the SDK had dialed the first beside it, as documented,
+and a scripted silent node still completes handshakes. The test now repeats the fault in that case, but only if the second node was dialed. An SDK that prefers the failed node never does that, and still fails.

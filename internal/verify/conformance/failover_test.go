@@ -25,11 +25,28 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 				c := startScriptedCluster(t, 2)
 				call := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: 400}).submitRequest(newGrant(player))
 				first := c.receiveAttempt()
-				injectFault(first)
-				c.receiveRetry(first, c.nodes[1]).sendSuccess()
+				c.failOverToSecondNode(first, injectFault).sendSuccess()
 				call.expectCommit()
 			})
 		})
+	}
+}
+
+// failOverToSecondNode returns the retry of first on the second node. A client whose dial of that node is slow also dials the first
+// again, which may answer sooner. The fault is then repeated, but only if the client has dialed the second node.
+func (c *scriptedCluster) failOverToSecondNode(first *attempt, injectFault func(*attempt)) *attempt {
+	c.t.Helper()
+	for failed := first; ; {
+		dialCount := c.nodes[1].connectionCount.Load()
+		injectFault(failed)
+		retry := c.receiveAttempt()
+		if !retry.GetAction().EqualVT(first.GetAction()) || retry.stream == failed.stream {
+			c.t.Fatalf("node %s got {%v}, expected {%v} on a new connection", retry.node.address, retry.Request, first.Request)
+		}
+		if failed = retry; retry.node == c.nodes[1] {
+			return retry
+		}
+		waitUntil(c.t, "a dial of the second node", func() bool { return c.nodes[1].connectionCount.Load() > dialCount })
 	}
 }
 
