@@ -218,10 +218,12 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A backup copied a damaged file and succeeded](bugs/backup-of-damaged-files.md)
 - [A backup of nodes of an earlier release claimed to be verified](bugs/backup-of-old-nodes.md)
 - [A backup took its credentials from a stale node](bugs/backup-of-stale-credentials.md)
+- [The group could not read a backup two levels below a setgid directory](bugs/backup-parents-ignored-setgid.md)
 - [Two continuous backups with the same path released each other's log](bugs/backup-reader-id.md)
 - [A continuous backup that started on an unmounted share wrote to the disk below](bugs/backup-started-on-unmounted-share.md)
 - [A backup's stream outlived its credential and its client](bugs/backup-stream-lifetime.md)
 - [A store's false answers made the continuous backup delete intact objects](bugs/backup-trusted-absence.md)
+- [`backup verify` and `restore` needed the system's temporary directory](bugs/backup-verify-needed-temporary-directory.md)
 - [One shard without a leader stopped the backup of all](bugs/backup-with-leaderless-shard.md)
 - [A follower took no base once its configured nodes were gone](bugs/base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](bugs/blocked-payees.md)
@@ -355,6 +357,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The log replayed a frame whose sync had failed](bugs/failed-sync-left-clean-pages.md)
 - [The status did not say why a merge kept failing](bugs/failing-merge-named-no-cause.md)
 - [A failover dialed the silent node under its other name](bugs/failover-redialed-silent-node.md)
+- [One empty listing and one false 404 opened a gap in a continuous backup](bugs/false-404-opened-a-gap.md)
 - [An undecided settlement hid a fee from `list_orders` after an upgrade](bugs/fee-behind-an-undecided-settlement.md)
 - [`list_orders` omitted the first fee of an earlier release's schedule](bugs/fee-books-after-upgrade.md)
 - [With many shards, `list_orders` failed for minutes after an upgrade](bugs/fee-books-of-many-shards.md)
@@ -470,6 +473,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two operators revoked each other](bugs/no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](bugs/object-store-timeouts.md)
 - [Zero-padded flags were octal](bugs/octal-flags.md)
+- [A backup of 57a4dd7e nodes revives a locked-out credential (open)](bugs/old-backup-revives-locked-out-credential.md)
 - [An old disk after a promotion lost acknowledged actions](bugs/old-disk-after-promotion.md)
 - [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
 - [One start of the previous release destroyed upgraded replicas](bugs/old-release-destroyed-upgraded-replicas.md)
@@ -540,9 +544,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restarted leader passed no reader to new nodes](bugs/restarted-leader-passed-no-reader.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](bugs/restore-and-expired-orders.md)
 - [One failed read of the archive ended a restore](bugs/restore-archive-retry.md)
+- [`restore` told the operator to keep a redundant archive only for a while](bugs/restore-called-the-archive-temporary.md)
 - [After a restore, no credential_id of the history could be resolved](bugs/restore-changed-credential-ids.md)
 - [A restore dropped stored entries after a catch-up during an outage](bugs/restore-dropped-waiting-entries.md)
 - [A restore could not use an intact base](bugs/restore-from-intact-base.md)
+- [A restored cluster refused mints under a quota for two minutes](bugs/restore-inherited-quota-shares.md)
 - [One failed listing ended a restore](bugs/restore-listing-retry.md)
 - [The commands that `restore` printed lacked the archive](bugs/restore-omits-archive-flags.md)
 - [A restore of a continuous backup printed too late a cut](bugs/restore-printed-the-backup-machines-time.md)
@@ -612,6 +618,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A benchmark read the stages of only some nodes](bugs/stages-of-unlisted-nodes.md)
 - [An address that led to another cluster ended a session](bugs/stale-address-ends-session.md)
 - [Old clock samples counted as fresh](bugs/stale-clock-samples.md)
+- [A stale first part blocked a transfer of credentials](bugs/stale-part-blocked-a-transfer.md)
 - [A node with an old topology never fetched a new one](bugs/stale-topology-never-fetched.md)
 - [A restore did not skip a base whose part stalled](bugs/stalled-base-part.md)
 - [Two stalled replicas blocked the rebuild of a shard](bugs/stalled-rebuilds.md)
@@ -643,6 +650,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two followers forked one location](bugs/two-followers-fork.md)
 - [The TypeScript example did not exit while a node was paused](bugs/typescript-example-exit.md)
 - [Followers copy a leader's damaged memory](bugs/unchecked-deltas.md)
+- [An upgrade refused all random request IDs until the archive was confirmed](bugs/unconfirmed-archive-was-never-checked.md)
 - [A revocation succeeded before a shard had confirmed it](bugs/unconfirmed-revocation.md)
 - [The cluster's time cannot always be decided](bugs/undecided-time.md)
 - [Unknown fields of an action were ignored](bugs/unknown-action-fields.md)

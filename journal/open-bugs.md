@@ -9,6 +9,8 @@ The state of every known bug that is not fixed. The IDs are those under which th
 |---|---|---|---|
 | | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
 | L18 | Until an earlier release's incomplete index is rebuilt, a request in its gap whose UUIDv7 is dated later executes again | [Refusing those IDs would refuse all new actions](design/index-repair.md) | `FutureRequestIDInAGapIsTakenForNew` |
+| L36 | The first `backup --follow` at a path cannot tell that its share is unmounted | [Later starts are refused](bugs/backup-started-on-unmounted-share.md) | `FirstFollowerWritesToTheMountPoint` |
+| | A restore from a backup of 57a4dd7e issues a token for a credential that a rotation had locked out | [Such a backup does not say whether the rotation had finished](bugs/old-backup-revives-locked-out-credential.md). The restore warns | `OldBackupRevivesALockedOutCredential` |
 | O18 | A new catalog blocks the delivery of a courier, who loses the collateral, or of a job | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md). A fix for jobs in the SDKs [was undone](bugs/job-read-needed-the-catalog.md) | `CatalogBlocksTheDeliveryOfAContract` |
 | C7 | Small deposits and reads take nodes to 7 times the memory limit | [Not attempted](bugs/small-requests-exceed-memory-limit.md) | `SmallRequestsLoadAccountsBeyondTheMemoryLimit` |
 | C8 | Small books take nodes to 3.5 times the limit | [Not attempted](bugs/small-books-exceed-memory-limit.md) | `SmallBooksStayResidentBeyondTheMemoryLimit` |
@@ -23,10 +25,11 @@ The state of every known bug that is not fixed. The IDs are those under which th
 |---|---|---|
 | L18 | Requests that an earlier release executed twice stay so | [Index repair](design/index-repair.md) |
 | L23 | A replica that had lost a segment before the upgrade only warns, until it starts with `--archive` | [Lost segment](bugs/lost-segment-after-leaving-the-archive.md) |
-| L36 | The first `backup --follow` at a path cannot tell that its share is unmounted. No test | [Unmounted share](bugs/backup-started-on-unmounted-share.md) |
 | W33 | A node of 1093685 ignores `credential_id` for a caller without an SDK. That binary cannot change | [Ignored filter](bugs/credential-filter-was-ignored.md) |
 | H26 | A node of 57a4dd7e still cannot receive over 64 MiB of credentials | [Large credentials](bugs/large-credentials-in-one-frame.md) |
 | H38, O20 | A seed of 57a4dd7e that has missed a rotation's finish still strands nodes at new addresses, and can let a copy evict its original | [Seed](bugs/seed-missed-finish.md), [copy](bugs/copy-missed-large-update.md) |
+| L35 | A gap still opens if a store omits the last increment from a listing, and answers two reads of it with 404 | [False 404](bugs/false-404-opened-a-gap.md) |
+| | If most of a shard's nodes cannot write their topology cache and all nodes crash in a merge, its accounts wait for the topology group | [Unwritable cache](bugs/unwritable-cache-hung-a-merge.md) |
 | H27 | Below 64 MiB of free space, an operator must still free some | [Full disks](bugs/full-disks-kept-archived-history.md) |
 | O29 | `status` names nodes that advertise one address, but their backups fail until the flags are corrected. No test | [Shared address](bugs/shared-advertised-address.md) |
 
@@ -88,5 +91,8 @@ K49 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md
 - SIGTERM ends the archive's client before the handover, so a shard that reads it then may stop early. Six stops with a directory did not show it.
 - A cluster whose redundant archive is lost and replaced cannot replace the index of a merged shard's closed log. Two narrow cases in which [a lying store causes a deletion](design/backup-deletions.md#limits) remain. By reading.
 - A correction's `apply` ran for over 90 s while seven others registered tickets. Seen once.
+- A replica that has failed on a read error releases no log, so its disk may fill while no snapshot arrives. By reading.
+- A node of 57a4dd7e had copied an index back without a checkpoint. Upgraded without `--archive`, it refused new random request IDs and asked for that flag. Seen once.
+- A correction defers an exchange whose acceptor also pays a tax, although the documents call it a sale. In one random history a ticket stayed refused after another was applied. Seen once each.
 - Not tried: a power loss with the store's deferred syncs, and two results of one request ID across a merge.
 - Of the simulator: it does not check the sites' rule, which only the topology's own simulation does.

@@ -136,7 +136,9 @@ func (t *updateTransfer) receiveChanges(source platform.NodeID, message *meridia
 		return nil
 	}
 	switch {
-	case part.Start != nil && len(t.received) == 0 && part.Start.AfterId == 0:
+	case part.Start != nil && part.Start.AfterId == 0 && (len(t.received) == 0 || part.Start.BaseVersion != t.cursor.BaseVersion):
+		// A supplier starts again if the State has advanced from the cursor's base.
+		t.discardParts()
 		t.cursor, t.branches = &meridianv1.UpdateCursor{BaseVersion: part.Start.BaseVersion, FirstVersion: message.Version}, message.Branches
 	case part.Start == nil || !part.Start.EqualVT(t.cursor) || !t.canContinue(message):
 		t.requestPart(source, message)

@@ -150,6 +150,17 @@ func TestTransferOfPartsContinuesAfterAFault(t *testing.T) {
 	}
 }
 
+// A small update of another lagging node may advance the State while the first part is on its way.
+func TestTransferOfPartsRestartsIfItsBaseIsOutdated(t *testing.T) {
+	const credentialCount = 12
+	c := startLaggingCluster(t, credentialCount)
+	c.startNode(4)
+	transfer := &c.nodes[4].agent.transfer
+	c.RunUntil(func() bool { return len(transfer.received) > 0 }, time.Minute)
+	transfer.cursor.BaseVersion--
+	c.requireCredentials(4, credentialCount, time.Second)
+}
+
 func TestFirstVersionWithLargeCredentialsIsLoggedInParts(t *testing.T) {
 	var credentials []*meridianv1.Credential
 	for id := range uint64(65) {

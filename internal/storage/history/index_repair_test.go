@@ -68,11 +68,14 @@ func newAgedReplicaSet(t *testing.T, store ObjectStore) replicaSet {
 	return replicas
 }
 
-func (r replicaSet) assertAllAnswers() {
+func (r replicaSet) assertAllAnswers() { r.assertAllAnswersAfter(0) }
+
+// assertAllAnswersAfter restarts each replica, and runs it for checkTime first.
+func (r replicaSet) assertAllAnswersAfter(checkTime time.Duration) {
 	for _, f := range r {
-		r.restart(f)
-		// A fetched run is checked after each Open.
-		f.environment.RunFor(time.Minute)
+		if r.restart(f); checkTime > 0 {
+			f.environment.RunFor(checkTime)
+		}
 		f.assertLog(f.log, f.records, 10)
 		assertAllRequests(f.t, f.log, f.records)
 	}
@@ -127,7 +130,12 @@ func TestIncompleteRunOfAnEarlierReleaseIsReportedAndRebuilt(t *testing.T) {
 					t.Errorf("the files are %v, expected %d runs and a need of the archive: %t", f.listFileNames(), len(f.log.version.runs), testCase.isRedundant)
 				}
 			}
-			replicas.assertAllAnswers()
+			if testCase.isRedundant {
+				replicas.assertAllAnswers()
+			} else {
+				// A fetched run is checked after each Open.
+				replicas.assertAllAnswersAfter(time.Minute)
+			}
 		})
 	}
 }

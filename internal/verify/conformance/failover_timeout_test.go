@@ -20,7 +20,7 @@ func TestAnnouncedFailoverTimeoutDelaysTheFailover(t *testing.T) {
 		call.expectCommit()
 		first.node.isSilent.Store(true)
 		call = d.submitRequest(newGrant(player))
-		retry := c.receiveRetry(c.receiveAttempt(), c.nodes[1])
+		retry := c.failOverToSecondNode(c.receiveAttempt(), func(*attempt) {})
 		if delay := retry.receiveTime.Sub(startTime); delay < minTimeout {
 			t.Errorf("the client left its node after %v, expected at least the announced %v", delay, minTimeout)
 		}
