@@ -6,8 +6,9 @@
 
 **Cause.** The later ticket took the other's first registration after its own `--since` for the first of all, and so ignored the conflicts before it.
 
-**Fix.** It keeps each ticket's last selection from before `--since`. If that includes the ticket's latest one, the later registrations give no priority.
+**Fix.** Up to its last `apply` before that registration, the later ticket still respects the mints that the other had registered before `--since`, as its plans did then. After it, it respects all.
+The first version gave no priority at all, which undid the reversal of a vendor's payment for units that the other claimed only later (`checkRepeatedTicketUndoesNoCorrection`).
 
-**Cost.** No further read: the registrations were listed already.
+**Cost.** Such a ticket may be traced twice, in the same pass over the feed.
 
 **Test.** `checkRepeatedTicketKeepsCraftDeferred` in `TestCorrections`, which fails without the fix.

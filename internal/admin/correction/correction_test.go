@@ -86,6 +86,7 @@ func TestCorrections(t *testing.T) {
 		"a legacy shared craft is retained":                    checkLegacySharedCraftIsRetained,
 		"a repeated ticket keeps a craft deferred":             checkRepeatedTicketKeepsCraftDeferred,
 		"shared loot is burned":                                checkSharedLootIsBurned,
+		"a repeated ticket undoes no correction":               checkRepeatedTicketUndoesNoCorrection,
 		"the check refuses each wrong plan":                    checkWrongPlansAreRefused,
 	} {
 		index += 10

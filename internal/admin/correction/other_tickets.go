@@ -113,19 +113,20 @@ func (t *trace) checkOtherTickets(ctx context.Context) error {
 // findConflicts brings the other traces to the present, and returns a ticket for each claim that is shared.
 func (t *trace) findConflicts(ctx context.Context) (map[claimKey]tickets.ID, error) {
 	conflicts, unclaimedQuantities := map[claimKey]tickets.ID{}, map[claimKey]int64{}
-	if err := t.catchUpOtherTraces(ctx); err != nil {
+	ranges := t.listClaimRanges()
+	if err := t.catchUpOtherTraces(ctx, ranges); err != nil {
 		return nil, err
 	}
-	for _, ticket := range slices.Sorted(maps.Keys(t.otherTraces)) {
-		other, priorityEnd := t.otherTraces[ticket], t.findPriorityEnd(ticket)
+	for _, claims := range ranges {
+		other, ticket := claims.claimant, claims.claimant.ticket
 		for key, claimed := range other.conversions {
-			if own, isShared := t.conversions[key]; isShared && key.position.isAfter(priorityEnd) && (own.excludes(claimed) || claimed.excludes(own)) {
+			if own, isShared := t.conversions[key]; isShared && claims.containsKey(key) && (own.excludes(claimed) || claimed.excludes(own)) {
 				conflicts[key] = ticket
 			}
 		}
 		for key, claimed := range other.remainders {
 			own, isShared := t.remainders[key]
-			if !isShared || !key.position.isAfter(priorityEnd) {
+			if !isShared || !claims.containsKey(key) {
 				continue
 			}
 			unclaimed, isKnown := unclaimedQuantities[key]

@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,7 +29,7 @@ func (t *trace) recordTicket(stored metadata, recordPosition position, isRegistr
 		}
 	case isRegistration || len(t.otherRegistrations[stored.Ticket]) == 0:
 		t.otherRegistrations[stored.Ticket] = append(t.otherRegistrations[stored.Ticket], registration{recordPosition, stored.Selection})
-		t.setOtherTrace(stored)
+		t.otherTraces[stored.Ticket] = t.newAuxiliaryTrace(stored)
 	}
 }
 
@@ -38,11 +39,12 @@ func (t *trace) isWithinSelection(stored metadata) bool {
 	return stored.Selection.includes(&own)
 }
 
-func (t *trace) setOtherTrace(stored metadata) {
+func (t *trace) newAuxiliaryTrace(stored metadata) *trace {
 	selection := stored.Selection.Selection
 	selection.hasUnknownItemIDs = stored.Selection.HasItemHash
-	t.otherTraces[stored.Ticket] = newEmptyTrace(t.ledger, stored.Ticket, selection)
-	t.otherTraces[stored.Ticket].isAuxiliary = true
+	created := newEmptyTrace(t.ledger, stored.Ticket, selection)
+	created.isAuxiliary = true
+	return created
 }
 
 // loadEarlierTickets adds a trace for each ticket that was last applied before the start of the selection, since it may have left
@@ -60,13 +62,10 @@ func (t *trace) loadEarlierTickets(ctx context.Context) error {
 		}
 		// The newest registration of each ticket comes first.
 		for _, record := range response.History.GetRecords() {
-			stored, isValid := parseMetadata(record, kindRegistration)
-			if _, isListed := t.earlierSelections[stored.Ticket]; !isValid || isListed || stored.Ticket == t.ticket {
-				continue
-			}
-			if t.earlierSelections[stored.Ticket] = stored.Selection; t.otherTraces[stored.Ticket] == nil {
+			if stored, isValid := parseMetadata(record, kindRegistration); isValid && stored.Ticket != t.ticket && t.earlierTraces[stored.Ticket] == nil {
 				stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), record.Timestamp+1)
-				t.setOtherTrace(stored)
+				t.earlierTraces[stored.Ticket] = t.newAuxiliaryTrace(stored)
+				t.otherTraces[stored.Ticket] = cmp.Or(t.otherTraces[stored.Ticket], t.earlierTraces[stored.Ticket])
 			}
 		}
 		before = response.History.GetNext()
@@ -88,16 +87,41 @@ func (t *trace) findPriorityEnd(ticket tickets.ID) position {
 		return t.ownPositions[0]
 	}
 	latest := &registrations[len(registrations)-1].selection
-	if earlier, isListed := t.earlierSelections[ticket]; isListed && earlier.includes(latest) {
-		// The other was applied first, and its registrations in the feed only repeat that selection.
-		return t.ownPositions[0]
-	}
 	// The index is valid, since a selection includes itself.
 	first := registrations[slices.IndexFunc(registrations, func(listed registration) bool { return listed.selection.includes(latest) })].position
-	if slices.ContainsFunc(t.ownPositions, func(own position) bool { return own.timestamp >= latest.StartTimestamp && first.isAfter(own) }) {
+	for _, own := range slices.Backward(t.ownPositions) {
+		if own.timestamp < latest.StartTimestamp || !first.isAfter(own) {
+			continue
+		} else if t.earlierTraces[ticket] != nil {
+			// The registration may only repeat an earlier one, which no conflict refuses.
+			return own
+		}
 		return first
 	}
 	return position{}
+}
+
+// claimRange is the claims of a trace after start, up to end.
+type claimRange struct {
+	claimant   *trace
+	start, end position
+}
+
+func (c claimRange) containsKey(key claimKey) bool {
+	return key.position.isAfter(c.start) && !key.position.isAfter(c.end)
+}
+
+// listClaimRanges returns the claims of the other tickets that this one must respect. Before the end of its priority, those are
+// the claims of a registration from before its start, which its earlier plans have respected too.
+func (t *trace) listClaimRanges() (ranges []claimRange) {
+	for _, ticket := range slices.Sorted(maps.Keys(t.otherTraces)) {
+		priorityEnd := t.findPriorityEnd(ticket)
+		if earlier := t.earlierTraces[ticket]; earlier != nil && len(t.ownPositions) > 0 && priorityEnd.isAfter(t.ownPositions[0]) {
+			ranges = append(ranges, claimRange{earlier, t.ownPositions[0], priorityEnd})
+		}
+		ranges = append(ranges, claimRange{t.otherTraces[ticket], priorityEnd, position{math.MaxInt64, math.MaxUint64}})
+	}
+	return ranges
 }
 
 // getTracedPosition returns the position up to which the trace needs no record.
@@ -106,21 +130,22 @@ func (t *trace) getTracedPosition() position {
 	return slices.MaxFunc([]position{start, {t.position.GetTimestamp(), t.position.GetTransactionId()}}, position.compare)
 }
 
-// catchUpOtherTraces brings all other traces to the present, in one pass over the feed.
-func (t *trace) catchUpOtherTraces(ctx context.Context) error {
+// catchUpOtherTraces brings the traces of ranges to the present, in one pass over the feed.
+func (t *trace) catchUpOtherTraces(ctx context.Context, ranges []claimRange) error {
 	request := &meridianv1.FeedRequest{StartTimestamp: math.MaxInt64, StopAtPresent: true, SkipImports: true}
-	for _, other := range t.otherTraces {
-		request.StartTimestamp = min(request.StartTimestamp, other.getTracedPosition().timestamp)
+	for _, claims := range ranges {
+		request.StartTimestamp = min(request.StartTimestamp, claims.claimant.getTracedPosition().timestamp)
 	}
 	return t.ledger.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {
-		for ticket, other := range t.otherTraces {
+		for _, claims := range ranges {
+			other := claims.claimant
 			traced := other.getTracedPosition()
 			for _, record := range batch.Records {
 				if !getPosition(record).isAfter(traced) {
 					continue
 				}
 				if err := other.traceRecord(ctx, record); err != nil {
-					return fmt.Errorf("trace ticket %q for shared units: %w", ticket, err)
+					return fmt.Errorf("trace ticket %q for shared units: %w", other.ticket, err)
 				}
 			}
 			if (position{batch.Position.GetTimestamp(), batch.Position.GetTransactionId()}).isAfter(traced) {

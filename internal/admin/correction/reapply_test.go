@@ -75,6 +75,7 @@ func checkLegacySharedCraftIsRetained(c *testCase) {
 
 func checkRepeatedTicketKeepsCraftDeferred(c *testCase) {
 	earlier, _ := c.craftFromTwoTickets()
+	c.registerTicket(c.Name(), c.selection)
 	c.registerTicket(c.Name()+"-earlier", earlier)
 	c.expectDeferrals(2, "also has faulty units of ticket")
 }
@@ -88,4 +89,17 @@ func checkSharedLootIsBurned(c *testCase) {
 	c.call(taxed.MoveItem(c.first, taxed.ReferToCreatedItem(), toSecond).MintMoney(c.first, 1, 1000).Pay(c.first, c.third, 1, 100).Request())
 	c.applyCompletely()
 	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// The earlier ticket claims the ore only from its second registration on, which follows the reversal of the ore's sale.
+func checkRepeatedTicketUndoesNoCorrection(c *testCase) {
+	earlier := c.selection
+	c.registerTicket(c.Name()+"-earlier", earlier)
+	c.selection.StartTimestamp, c.selection.Reasons = c.mintFunds(1, c.third), []uint32{earlier.Reasons[0] + 1}
+	c.registerTicket(c.Name(), c.selection)
+	oreID := c.mintStack(c.first, c.ore, 7, earlier.Reasons[0])
+	c.call(newTransaction(c.first, "vendor").SetReason(c.selection.Reasons[0]).BurnStack(c.first, oreID).MintMoney(c.first, 1, 5000).Request())
+	c.applyCompletely()
+	c.registerTicket(c.Name()+"-earlier", earlier)
+	c.expectDeferrals(0, "")
 }

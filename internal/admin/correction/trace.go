@@ -141,8 +141,8 @@ type trace struct {
 	// otherRegistrations has those of the other tickets in the feed. ownPositions has the ticket's registrations and corrections with all of selection.
 	otherRegistrations map[tickets.ID][]registration
 	ownPositions       []position
-	// earlierSelections has the last selection that each other ticket registered before the start of selection.
-	earlierSelections map[tickets.ID]storedSelection
+	// earlierTraces has a trace of each other ticket's mints up to its last registration before the start of selection.
+	earlierTraces map[tickets.ID]*trace
 	// hasEarlierTickets is true once otherTraces also has the tickets that were last applied before the start of selection.
 	isAuxiliary, hasEarlierTickets bool
 	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.
@@ -165,7 +165,7 @@ func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
 		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{}, otherRegistrations: map[tickets.ID][]registration{},
 		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
-		earlierSelections: map[tickets.ID]storedSelection{},
+		earlierTraces: map[tickets.ID]*trace{},
 	}
 }
 
