@@ -265,9 +265,12 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A copy of a directory took a failed probe for a stopped original](bugs/copy-evicted-original-after-failed-probe.md)
 - [A copy that had missed many credentials evicted its original](bugs/copy-missed-large-update.md)
 - [A faulty ship that was sold with a module inside was burned without a refund](bugs/correction-burned-a-loaded-ship.md)
+- [A correction burned a job's outputs and returned no input](bugs/correction-burned-a-selected-job.md)
 - [A correction burned cargo for which a courier had forfeited the collateral](bugs/correction-burned-forfeited-cargo.md)
 - [`correction apply` cancelled an order that the operator had spared](bugs/correction-cancelled-a-spared-order.md)
 - [A correction could never finish for a large container, a retired input or over 2^63 units](bugs/correction-could-not-finish.md)
+- [A deferral undid a completed correction](bugs/correction-deferral-undid-a-correction.md)
+- [A correction deferred free loot that its transaction shared](bugs/correction-deferred-shared-loot.md)
 - [A trade in which both parties paid was reversed gross](bugs/correction-ignored-a-counterpayment.md)
 - [A correction ignored the costs of other accounts, and claims](bugs/correction-ignored-other-accounts.md)
 - [A vendor's faulty payment was charged back, and the ship that it bought stayed burned](bugs/correction-kept-what-a-vendor-bought.md)
@@ -275,6 +278,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A list of kinds with a space silently omitted faulty mints](bugs/correction-misread-kind-lists.md)
 - [A correction missed a ticket from before its start](bugs/correction-missed-earlier-ticket.md)
 - [A correction priced a ship like a unit of ore](bugs/correction-priced-a-ship-as-ore.md)
+- [A repeated apply made another ticket reverse a shared craft](bugs/correction-reversed-a-shared-craft.md)
 - [A correction burned 999 of a job's 1,000 outputs, and restored nothing](bugs/correction-rounded-a-job-to-nothing.md)
 - [Two corrections charged back one vendor's payment twice](bugs/correction-tickets-shared-payment.md)
 - [Two corrections burned a buyer's clean units, and refunded one sale twice](bugs/correction-tickets-shared-units.md)

@@ -24,6 +24,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | ID | Remainder | Record |
 |---|---|---|
 | L18 | Requests that an earlier release executed twice stay so | [Index repair](design/index-repair.md) |
+| L26 to L34 | What an earlier release has burned without a refund is listed for an operator, and not restored under the same flags. If it charged back a part of a mint that is now deferred, a later refund to that wallet is lower by up to the rest. No test | [Completed corrections](bugs/correction-deferral-undid-a-correction.md) |
 | L23 | A replica that had lost a segment before the upgrade only warns, until it starts with `--archive` | [Lost segment](bugs/lost-segment-after-leaving-the-archive.md) |
 | W33 | A node of 1093685 ignores `credential_id` for a caller without an SDK. That binary cannot change | [Ignored filter](bugs/credential-filter-was-ignored.md) |
 | H26 | A node of 57a4dd7e still cannot receive over 64 MiB of credentials | [Large credentials](bugs/large-credentials-in-one-frame.md) |

@@ -12,3 +12,5 @@ Without that last condition, a writer that was paused while the other deleted th
 **Cost.** An increment that is listed but really lost delays the new chain by 30 s. A gap still opens if the listing omits the last increment and two reads of it also get a 404, since that is how a real loss shows.
 
 **Tests.** `TestFalseAbsenceOfTheLastIncrementOpensNoGap`, `TestAbsenceOfTheLastIncrementDuringAnOutageOpensNoGap`, `TestListedIncrementThatStaysAbsentEndsItsChain`.
+
+After this change `TestPausedWriterDamagesNothing` no longer failed for the planted bug `chain-starts-without-reservation`, and nor did another simulated test. That test is unchanged. The planted bug now names `TestReplacedWriterStartsNoChain`, which checks the reservation directly.

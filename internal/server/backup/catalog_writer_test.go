@@ -210,3 +210,22 @@ func TestAbandonedBaseIsDeletedAndIsNoDamage(t *testing.T) {
 		}
 	})
 }
+
+// The writer is paused between the check of its epoch and its increment.
+func TestReplacedWriterStartsNoChain(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		var writers [2]*catalogWriter
+		for index := range writers {
+			writers[index] = newCatalogWriter(s.memoryStore, s.cluster.ClusterIdentity, s.newLogger(), func() {})
+			s.requireNoError(writers[index].load(s.Context(), false))
+			s.requireNoError(writers[index].commit())
+		}
+		increment, err := s.cluster.readIncrement(s.Context(), nil)
+		s.requireNoError(err)
+		if _, err := writers[0].appendIncrement(increment); err == nil || len(s.listNames(incrementDirectory)) > 0 {
+			s.Errorf("the replaced writer returned %v and stored %q, expected an error and no increment", err, s.listNames(incrementDirectory))
+		}
+		_, err = writers[1].appendIncrement(increment)
+		s.requireNoError(err)
+	})
+}

@@ -621,7 +621,7 @@
   original: "v.store = true, 1,"
   mutated: "v.store = false, 1,"
 - name: chain-starts-without-reservation
-  test: TestPausedWriterDamagesNothing
+  test: TestReplacedWriterStartsNoChain
   file: internal/server/backup/catalog_writer.go
   original: "if err := w.commit(); err != nil {\n\t\t\treturn 0, err"
   mutated: "if err := error(nil); err != nil {\n\t\t\treturn 0, err"
