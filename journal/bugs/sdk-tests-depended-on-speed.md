@@ -49,3 +49,4 @@ With the old assertions alone, the fourth change passed, and the next four passe
 
 At a load average of 150, `TestFailoverResendsPendingCalls/silent/go` failed once: the retry reached the first node. By reading, the dial of the second had taken over 250 ms, so the SDK had dialed the first beside it, as documented,
 and a scripted silent node still completes handshakes. The test now repeats the fault in that case, but only if the second node was dialed. An SDK that prefers the failed node never does that, and still fails.
+An independent check (a model) found that first version weaker: an SDK that dials both nodes at once passed. So a retry on the failed node must also come at least 250 ms after the fault, and at most twice.

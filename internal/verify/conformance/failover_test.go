@@ -25,29 +25,36 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 				c := startScriptedCluster(t, 2)
 				call := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: 400}).submitRequest(newGrant(player))
 				first := c.receiveAttempt()
-				c.failOverToSecondNode(first, injectFault).sendSuccess()
+				retries := c.failOverToSecondNode(first, injectFault)
+				retries[len(retries)-1].sendSuccess()
 				call.expectCommit()
 			})
 		})
 	}
 }
 
-// failOverToSecondNode returns the retry of first on the second node. A client whose dial of that node is slow also dials the first
-// again, which may answer sooner. The fault is then repeated, but only if the client has dialed the second node.
-func (c *scriptedCluster) failOverToSecondNode(first *attempt, injectFault func(*attempt)) *attempt {
+// failOverToSecondNode returns the retries of first, of which the last is on the second node. A client whose dial of that node takes
+// dialStagger also dials the first again, which may answer sooner. Only then is the fault repeated.
+func (c *scriptedCluster) failOverToSecondNode(first *attempt, injectFault func(*attempt)) (retries []*attempt) {
 	c.t.Helper()
-	for failed := first; ; {
-		dialCount := c.nodes[1].connectionCount.Load()
+	const dialStagger, maxRetryCount = 250 * time.Millisecond, 3
+	for failed := first; len(retries) < maxRetryCount; {
+		dialCount, faultTime := c.nodes[1].connectionCount.Load(), time.Now()
 		injectFault(failed)
 		retry := c.receiveAttempt()
 		if !retry.GetAction().EqualVT(first.GetAction()) || retry.stream == failed.stream {
 			c.t.Fatalf("node %s got {%v}, expected {%v} on a new connection", retry.node.address, retry.Request, first.Request)
 		}
-		if failed = retry; retry.node == c.nodes[1] {
-			return retry
+		if failed, retries = retry, append(retries, retry); retry.node == c.nodes[1] {
+			return retries
+		}
+		if delay := retry.receiveTime.Sub(faultTime); delay < dialStagger {
+			c.t.Fatalf("the failed node got the retry after %v, expected at least %v", delay, dialStagger)
 		}
 		waitUntil(c.t, "a dial of the second node", func() bool { return c.nodes[1].connectionCount.Load() > dialCount })
 	}
+	c.t.Fatalf("the failed node got %d retries, expected one on the second node", maxRetryCount)
+	return nil
 }
 
 // newLongRefusal returns a response after which no retry is due on the same connection.

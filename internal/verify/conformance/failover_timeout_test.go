@@ -20,11 +20,11 @@ func TestAnnouncedFailoverTimeoutDelaysTheFailover(t *testing.T) {
 		call.expectCommit()
 		first.node.isSilent.Store(true)
 		call = d.submitRequest(newGrant(player))
-		retry := c.failOverToSecondNode(c.receiveAttempt(), func(*attempt) {})
-		if delay := retry.receiveTime.Sub(startTime); delay < minTimeout {
+		retries := c.failOverToSecondNode(c.receiveAttempt(), func(*attempt) {})
+		if delay := retries[0].receiveTime.Sub(startTime); delay < minTimeout {
 			t.Errorf("the client left its node after %v, expected at least the announced %v", delay, minTimeout)
 		}
-		retry.sendSuccess()
+		retries[len(retries)-1].sendSuccess()
 		call.expectCommit()
 	})
 }
