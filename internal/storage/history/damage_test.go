@@ -3,9 +3,11 @@ package history
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -112,5 +114,24 @@ func TestFailedSyncOfAReceiptStopsTheNode(t *testing.T) {
 	f.node.Disk().FailNextSync(func(path string) bool { return strings.HasSuffix(path, partialSuffix) })
 	if err := f.drainArchive(); !errors.Is(recorder.err, syscall.EIO) {
 		t.Fatalf("the archive returned %v and the fatal error is %v, expected EIO", err, recorder.err)
+	}
+}
+
+// A replica may recover from a read error without opening its log again.
+func TestMergeThatFailsOnAReadErrorReleasesItsInputs(t *testing.T) {
+	f, failedCount := newFixture(t, 3, 100), 0
+	f.log.directory.fs = errorfs.Wrap(f.process.FS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, runSuffix) {
+			return nil
+		}
+		failedCount++
+		return errors.Join(syscall.EIO, platform.ErrCorrupt)
+	}))
+	for count := 0; failedCount == 0 && count < 20; count++ {
+		f.appendRecords(100)
+		f.environment.RunFor(time.Minute)
+	}
+	if isPinned := slices.ContainsFunc(f.log.version.runs, func(listed *run) bool { return listed.isMerging }); isPinned || failedCount == 0 {
+		t.Errorf("after %d failed reads, isMerging is set for a run: %t; expected a failed read and false", failedCount, isPinned)
 	}
 }

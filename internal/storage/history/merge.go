@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
@@ -85,7 +86,7 @@ func (l *Log) continueMerge(current *merge) {
 		}
 	}
 	l.releaseVersion(current.pinned)
-	if diskio.IsTransient(err) {
+	if diskio.IsTransient(err) || errors.Is(err, syscall.EIO) {
 		// The inputs may be dropped, or merged once the next run is written.
 		l.mutex.Lock()
 		for _, input := range current.inputs {
