@@ -191,6 +191,7 @@ Runs, profiles and checks, with the worse results too.
 - [The final check](measurements/final-check.md)
 - [Regression checks of the seventh release](measurements/regression-checks.md)
 - [The final check of the seventh release](measurements/final-check-of-the-seventh-release.md)
+- [Checks after the fixes of the bugs of 57a4dd7e](measurements/checks-after-the-bug-fixes.md)
 
 ## Bugs
 
@@ -520,6 +521,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A mint in a queued large move left the quota's window early](bugs/queued-move-doubles-quota.md)
 - [A wrong rack could not be corrected after a restart of the first node](bugs/rack-correction-was-blocked.md)
 - [The loss of a rack during a move](bugs/rack-loss-during-move.md)
+- [A read error left eight runs of an index unmerged](bugs/read-error-pinned-index-runs.md)
 - [One reader blocked the large queries of other credentials](bugs/reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](bugs/reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](bugs/reads-without-the-time.md)
