@@ -13,6 +13,8 @@ const (
 	EntryVersion5 byte = 5
 	// EntryVersion6 is the version of the fifth release, 1093685, and of new entries until an upgrade from it is finalized.
 	EntryVersion6 byte = 6
-	// EntryVersion7 is the version of the sixth release, 57a4dd7e, and of new entries.
+	// EntryVersion7 is the version of the sixth release, 57a4dd7e, and of new entries until an upgrade from it is finalized.
 	EntryVersion7 byte = 7
+	// EntryVersion8 is the version of new entries.
+	EntryVersion8 byte = 8
 )
