@@ -62,6 +62,10 @@ type connection struct {
 	version clusterversion.Version
 	// isDialled is set if this node has dialled the connection.
 	isDialled bool
+	// isDetached is set once this side has stopped writing frames for good. activeTickCount is the number of consecutive ticks in
+	// which frames have arrived while another connection was the current one. link.mutex guards both.
+	isDetached      bool
+	activeTickCount int
 
 	// writeMutex makes its holder the writer. That is the writing goroutine, or briefly a caller of tryWriteFrames.
 	writeMutex sync.Mutex
@@ -292,5 +296,7 @@ func (c *connection) tick(idleTickCount int) {
 		c.close(errIdle)
 	case inactiveTickCount > idleTickCount || c.isOutdated() || !isCurrent:
 		c.finishWriting()
+	case c.link.transport.options.NodeID < c.link.peer.id:
+		c.link.adoptConnection(c, inactiveTickCount <= 1)
 	}
 }

@@ -40,7 +40,7 @@ type link struct {
 	queues   [serviceCount]frameQueue
 	schedule writeSchedule
 	// connection is the one that this side writes frames to, or nil. If both sides dialled at once,
-	// each may write to a different one.
+	// each writes to a different one until adoptConnection ends that.
 	connection *connection
 	dialing    bool
 	// failureCount counts the dials that failed since the last connection. While it is not 0, frames
@@ -133,12 +133,26 @@ func (l *link) attach(connection *connection) {
 	}
 }
 
+// adoptConnection is called at each tick, on the node with the lower ID. It makes connection the current one if the peer keeps
+// writing to it. TCP's acknowledgements share the packets of frames only on a connection that has both directions; two connections
+// need half as many packets again. See journal/bugs/crossed-dials-kept-two-connections.md.
+func (l *link) adoptConnection(connection *connection, hasReceivedFrames bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !hasReceivedFrames || connection.isDetached || l.connection == connection || l.connection == nil {
+		connection.activeTickCount = 0
+	} else if connection.activeTickCount++; connection.activeTickCount >= adoptionTickCount {
+		l.connection = connection
+		l.requestWrite()
+	}
+}
+
 // detach stops the use of connection. After a failure it dials at once, to learn whether the peer's
 // process has ended.
 func (l *link) detach(connection *connection, failed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.connection != connection {
+	if connection.isDetached = true; l.connection != connection {
 		return
 	}
 	l.connection = nil

@@ -27,6 +27,8 @@ const (
 	// time, so that a process that was itself paused does not declare its peers dead.
 	deadTickCount        = 12
 	acknowledgeTickCount = 2
+	// adoptionTickCount consecutive ticks with frames show that the peer still writes to a connection: see link.adoptConnection.
+	adoptionTickCount = 4
 )
 
 // Options configures a Transport.
