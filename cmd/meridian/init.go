@@ -32,7 +32,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	addInitFlags(command, &options)
-	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards to start with; busy ones split by themselves (default --nodes)")
+	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards to start with; they split by themselves with the load and the data (default --nodes)")
 	return command
 }
 

@@ -632,7 +632,9 @@ type ShardLoad struct {
 	// The fraction of the time in which it executed entries. A shard uses one core.
 	BusyFraction float32 `protobuf:"fixed32,3,opt,name=busy_fraction,json=busyFraction,proto3" json:"busy_fraction,omitempty"`
 	// The shard's slots, ascending, in ranges of about equal load. A hot slot is a range by itself.
-	Slots         []*SlotLoad `protobuf:"bytes,4,rep,name=slots,proto3" json:"slots,omitempty"`
+	Slots []*SlotLoad `protobuf:"bytes,4,rep,name=slots,proto3" json:"slots,omitempty"`
+	// About the size of its rows on disk. For a while after a split, that includes the other half's.
+	RowBytes      uint64 `protobuf:"varint,5,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *ShardLoad) GetSlots() []*SlotLoad {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *ShardLoad) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
 }
 
 // SlotLoad is the slots after those of the previous element, up to last_slot.
@@ -1715,7 +1724,8 @@ type GroupRecord struct {
 	ConfigurationIndex uint64   `protobuf:"varint,7,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// Set until all of them have created their replicas.
 	InitialVoters []*InitialVoter `protobuf:"bytes,8,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
-	// The shard that will take this one's upper slots, until it exists. At most one shard has a child.
+	// The shard that will take this one's upper slots, until it exists. Before cluster version 7, at most one shard has a child.
+	// The splits of several take effect in the order of the children's IDs.
 	Child *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
 	// The shard from which this one was split, the upper one of those from which it was merged, or 0.
 	Parent uint32 `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -1724,10 +1734,12 @@ type GroupRecord struct {
 	// An automatic split has made the boundary at first_slot, so an automatic merge may remove it.
 	HasAutomaticBoundary bool `protobuf:"varint,12,opt,name=has_automatic_boundary,json=hasAutomaticBoundary,proto3" json:"has_automatic_boundary,omitempty"`
 	// The topology version in which an operator last cancelled a merge of this shard with its lower neighbor, or 0.
-	MergeCancellationVersion uint64           `protobuf:"varint,13,opt,name=merge_cancellation_version,json=mergeCancellationVersion,proto3" json:"merge_cancellation_version,omitempty"`
-	LastChange               *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	MergeCancellationVersion uint64 `protobuf:"varint,13,opt,name=merge_cancellation_version,json=mergeCancellationVersion,proto3" json:"merge_cancellation_version,omitempty"`
+	// An operator's merge has made the shard, so it is split only for its load.
+	MergedByOperator bool             `protobuf:"varint,14,opt,name=merged_by_operator,json=mergedByOperator,proto3" json:"merged_by_operator,omitempty"`
+	LastChange       *PlacementChange `protobuf:"bytes,70,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -1849,6 +1861,13 @@ func (x *GroupRecord) GetMergeCancellationVersion() uint64 {
 		return x.MergeCancellationVersion
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetMergedByOperator() bool {
+	if x != nil {
+		return x.MergedByOperator
+	}
+	return false
 }
 
 func (x *GroupRecord) GetLastChange() *PlacementChange {
@@ -3440,12 +3459,13 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"busy_cores\x18G \x01(\x02R\tbusyCores\x12+\n" +
 	"\x11unavailable_cores\x18H \x01(\x02R\x10unavailableCores\x12+\n" +
-	"\x11collections_total\x18R \x01(\x04R\x10collectionsTotal\"\x9d\x01\n" +
+	"\x11collections_total\x18R \x01(\x04R\x10collectionsTotal\"\xba\x01\n" +
 	"\tShardLoad\x12!\n" +
 	"\fcommand_rate\x18\x01 \x01(\x02R\vcommandRate\x12\x1b\n" +
 	"\tread_rate\x18\x02 \x01(\x02R\breadRate\x12#\n" +
 	"\rbusy_fraction\x18\x03 \x01(\x02R\fbusyFraction\x12+\n" +
-	"\x05slots\x18\x04 \x03(\v2\x15.meridian.v1.SlotLoadR\x05slots\"=\n" +
+	"\x05slots\x18\x04 \x03(\v2\x15.meridian.v1.SlotLoadR\x05slots\x12\x1b\n" +
+	"\trow_bytes\x18\x05 \x01(\x04R\browBytes\"=\n" +
 	"\bSlotLoad\x12\x1b\n" +
 	"\tlast_slot\x18\x01 \x01(\rR\blastSlot\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x02R\x05share\"\x84\x02\n" +
@@ -3527,7 +3547,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\x12/\n" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12\x12\n" +
-	"\x04slow\x18P \x01(\bR\x04slow\"\xc8\x04\n" +
+	"\x04slow\x18P \x01(\bR\x04slow\"\xf6\x04\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -3543,7 +3563,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x01(\rR\x06parent\x12-\n" +
 	"\x05merge\x18\v \x01(\v2\x17.meridian.v1.ShardMergeR\x05merge\x124\n" +
 	"\x16has_automatic_boundary\x18\f \x01(\bR\x14hasAutomaticBoundary\x12<\n" +
-	"\x1amerge_cancellation_version\x18\r \x01(\x04R\x18mergeCancellationVersion\x12=\n" +
+	"\x1amerge_cancellation_version\x18\r \x01(\x04R\x18mergeCancellationVersion\x12,\n" +
+	"\x12merged_by_operator\x18\x0e \x01(\bR\x10mergedByOperator\x12=\n" +
 	"\vlast_change\x18F \x01(\v2\x1c.meridian.v1.PlacementChangeR\n" +
 	"lastChange\"\x82\x01\n" +
 	"\n" +

@@ -158,6 +158,7 @@ func (m *ShardLoad) CloneVT() *ShardLoad {
 	r.CommandRate = m.CommandRate
 	r.ReadRate = m.ReadRate
 	r.BusyFraction = m.BusyFraction
+	r.RowBytes = m.RowBytes
 	if rhs := m.Slots; rhs != nil {
 		tmpContainer := make([]*SlotLoad, len(rhs))
 		for k, v := range rhs {
@@ -506,6 +507,7 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.Merge = m.Merge.CloneVT()
 	r.HasAutomaticBoundary = m.HasAutomaticBoundary
 	r.MergeCancellationVersion = m.MergeCancellationVersion
+	r.MergedByOperator = m.MergedByOperator
 	r.LastChange = m.LastChange.CloneVT()
 	if rhs := m.Placement; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1301,6 +1303,9 @@ func (this *ShardLoad) EqualVT(that *ShardLoad) bool {
 			}
 		}
 	}
+	if this.RowBytes != that.RowBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1861,6 +1866,9 @@ func (this *GroupRecord) EqualVT(that *GroupRecord) bool {
 		return false
 	}
 	if this.MergeCancellationVersion != that.MergeCancellationVersion {
+		return false
+	}
+	if this.MergedByOperator != that.MergedByOperator {
 		return false
 	}
 	if !this.LastChange.EqualVT(that.LastChange) {
@@ -3327,6 +3335,11 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RowBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Slots) > 0 {
 		for iNdEx := len(m.Slots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Slots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4271,6 +4284,16 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.MergedByOperator {
+		i--
+		if m.MergedByOperator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.MergeCancellationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeCancellationVersion))
@@ -6107,6 +6130,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RowBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6526,6 +6552,9 @@ func (m *GroupRecord) SizeVT() (n int) {
 	}
 	if m.MergeCancellationVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeCancellationVersion))
+	}
+	if m.MergedByOperator {
+		n += 2
 	}
 	if m.LastChange != nil {
 		l = m.LastChange.SizeVT()
@@ -8721,6 +8750,25 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowBytes", wireType)
+			}
+			m.RowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11372,6 +11420,26 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedByOperator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MergedByOperator = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)

@@ -15,7 +15,7 @@ func (l *Load) IsCold(splitRate, busyCores, coreCount float64) bool {
 }
 
 // planMerge undoes the split of the two cold neighbours that need the fewest copies. It leaves a shard for each node that could
-// lead. A merge copies data and gains little, so it needs nodes with spare cores.
+// lead, and those of planSizeSplits. A merge copies data and gains little, so it needs nodes with spare cores.
 func (p *planner) planMerge() {
 	coldByLastSlot, shardCount := map[uint32]*group{}, 0
 	for _, g := range p.groups {
@@ -30,8 +30,10 @@ func (p *planner) planMerge() {
 		return
 	}
 	var lower, upper *group
+	maxSlotCount := p.getMaxMergedSlotCount()
 	for _, g := range p.groups {
 		if neighbour := coldByLastSlot[g.FirstSlot-1]; g.HasAutomaticBoundary && neighbour != nil && coldByLastSlot[g.LastSlot] == g &&
+			neighbour.countSlots()+g.countSlots() <= maxSlotCount &&
 			(upper == nil || len(neighbour.listReplicasOutside(g)) < len(lower.listReplicasOutside(upper))) {
 			lower, upper = neighbour, g
 		}

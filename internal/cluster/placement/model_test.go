@@ -29,6 +29,8 @@ type model struct {
 	// uniformRate is spread over all slots, and hotRates is added to single ones.
 	uniformRate float64
 	hotRates    map[uint32]float64
+	// rowBytes is spread over all slots.
+	rowBytes float64
 
 	step int
 	// The counts are of the decisions since the last call of run.
@@ -94,6 +96,7 @@ func (m *model) measureLoad(s *modelShard) Load {
 	rate := m.getRate(s.firstSlot, s.lastSlot)
 	measured := rate * (1 + noise*(2*m.random.Float64()-1))
 	load := Load{CommandRate: measured, SustainedRate: measured, BusyFraction: min(1, measured*commandSeconds)}
+	load.RecentBusyFraction, load.RowBytes = load.BusyFraction, m.rowBytes*float64(s.lastSlot-s.firstSlot+1)/slotCount
 	starts := []uint32{s.lastSlot + 1}
 	for index := range uint32(8) {
 		starts = append(starts, s.firstSlot+index*(s.lastSlot-s.firstSlot+1)/8)

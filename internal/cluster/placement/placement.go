@@ -1,8 +1,8 @@
 // Package placement decides where a cluster's replicas and leaders should be, and which shards to split or merge.
 //
 // Plan is a pure function of a Cluster. In order, it repairs what failures, drains and the operator's policy require,
-// balances the leaders, balances the replicas, and splits a shard or merges two. A later step is more expensive than an earlier one, and
-// reacts to load only if the earlier ones have nothing to do.
+// splits the shards that need more cores, balances the leaders, balances the replicas, and makes any other split or a merge. From the
+// balance on, a later step is more expensive than an earlier one, and reacts to load only if the earlier ones have nothing to do.
 //
 // Every move that balances lowers the higher of two nodes' loads, so a steady load ends in a placement that does not change.
 // A shard's load is a rate of commands, which does not depend on the node that measures it. CPU use only decides whether
@@ -22,9 +22,12 @@ type Cluster struct {
 	IsPaused bool
 	// IsSettled says that no placement has changed for several times as long as the loads are averaged.
 	IsSettled bool
-	// MaySplit is false while a split is in progress, and when automatic splits are off.
-	MaySplit bool
-	// MayMerge is the same for merges. Merge is the one in progress, or the zero value.
+	// MaySplit is false while no further split can start, and when automatic splits are off. ExtraSplitCount more can start with it.
+	MaySplit        bool
+	ExtraSplitCount int
+	// MaySplitAhead allows the splits that give a cluster the shards for its cores.
+	MaySplitAhead bool
+	// MayMerge is like MaySplit. Merge is the one in progress, or the zero value.
 	MayMerge bool
 	Merge    PlannedMerge
 	// SplitRate, if not 0, is the Load.SustainedRate from which a shard is split even if it is not busy.
@@ -57,6 +60,8 @@ type Node struct {
 	// CoreCount is 0 if it is unknown. BusyCores is the node's sustained use of them, and UnavailableCores that of other processes.
 	CoreCount                   int
 	BusyCores, UnavailableCores float64
+	// RecentUsedCores is the sum of the two over less than a second.
+	RecentUsedCores float64
 }
 
 // Group is a shard or the topology group.
@@ -67,6 +72,8 @@ type Group struct {
 	FirstSlot, LastSlot uint32
 	// HasAutomaticBoundary says that a Split made the boundary at FirstSlot. Only such a one is merged away.
 	HasAutomaticBoundary bool
+	// IsMergedByOperator says that the shard is as wide as an operator has chosen.
+	IsMergedByOperator bool
 	// IsCold says that Load.IsCold has been true for long.
 	IsCold bool
 	// Replicas is the placement, the preferred leader first.
@@ -106,8 +113,10 @@ type Load struct {
 	CommandRate, ReadRate float64
 	// SustainedRate is CommandRate over a longer time, and places the replicas.
 	SustainedRate float64
-	// BusyFraction is the sustained use of the shard's one core.
-	BusyFraction float64
+	// BusyFraction is the sustained use of the shard's one core, and RecentBusyFraction that over less than a second.
+	BusyFraction, RecentBusyFraction float64
+	// RowBytes is the size of the shard's rows on disk.
+	RowBytes float64
 	// Slots covers the shard's slots in ascending order, or is empty.
 	Slots []SlotLoad
 }
@@ -153,10 +162,20 @@ func Plan(cluster Cluster) []Decision {
 	}
 	p.spreadOverSites()
 	leaders, replicas := leaderRole{p}, replicaRole{p}
+	p.planBurstSplits()
+	p.planCoreSplits()
+	// Both halves of a split have all the history so far, so new nodes get their first replicas before the splits ahead. Otherwise
+	// those come first, and even the counts by themselves.
+	awaitsSplits := p.areSlotsSpread() && p.planSizeSplits() && !p.IsSettled
 	p.balance(leaders, true)
-	p.balance(replicas, len(p.decisions) == 0)
-	if len(p.decisions) == 0 && p.MaySplit {
-		p.planSplit()
+	if !awaitsSplits {
+		p.balance(replicas, len(p.decisions) == 0)
+	}
+	if len(p.decisions) == 0 {
+		p.planSingleSplit()
+	}
+	if len(p.decisions) == 0 {
+		p.planSizeSplits()
 	}
 	if len(p.decisions) == 0 && p.MayMerge {
 		p.planMerge()

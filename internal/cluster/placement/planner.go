@@ -17,7 +17,9 @@ type planner struct {
 	sites      siteTable
 	// minLoadFactor is the least of any node.
 	minLoadFactor float64
-	decisions     []Decision
+	// startableSplitCount is the number of splits that the plan may still have.
+	startableSplitCount int
+	decisions           []Decision
 }
 
 // node is a Node with the totals of the shards that are placed on it.
@@ -32,6 +34,8 @@ type node struct {
 	sustainedRate, leaderRate float64
 	// incomingCount includes the topology group.
 	incomingCount int
+	// splitCount is the number of its shards that are being split. Each will add a replica, and changes the loads.
+	splitCount int
 }
 
 type group struct {
@@ -73,11 +77,17 @@ func newPlanner(cluster Cluster) *planner {
 				g.replicas[position].node.incomingCount++
 			}
 		}
+		if g.IsSplitting {
+			g.markSplitting()
+		}
 		if g.isMerging = p.Merge.Upper != 0 && (g.ID == p.Merge.Lower || g.ID == p.Merge.Upper); g.isMerging && p.Merge.HasStarted {
 			g.IsSplitting = true
 		}
 		p.groups[index] = g
 		g.addLoad(1)
+	}
+	if p.MaySplit {
+		p.startableSplitCount = 1 + p.ExtraSplitCount
 	}
 	p.sortCandidates()
 	return p
@@ -150,11 +160,19 @@ func (n *node) isBusy(minUtilization float64) bool {
 	return n.getUtilization() >= minUtilization && n.leaderRate >= minBusyRate
 }
 
+// getUsedCores returns the cores that are not idle. It follows a rise at once, and a fall slowly.
+func (n *node) getUsedCores() float64 { return max(n.BusyCores+n.UnavailableCores, n.RecentUsedCores) }
+
+// isLoaded is isBusy for the cores that are not idle. Those include the kernel's work for the node's packets, and steal time.
+func (n *node) isLoaded(minUtilization float64) bool {
+	return n.getUsedCores() >= minUtilization*float64(max(1, n.CoreCount)) && n.leaderRate >= minBusyRate
+}
+
 // hasIdleCores reports whether the node could run taskCount more tasks, such as a copy or the half of a split, without delaying
 // its calls. Each takes up to a core. It is true if the node's cores are unknown.
 func (n *node) hasIdleCores(taskCount int) bool {
 	coreCount := float64(n.CoreCount)
-	return coreCount-n.BusyCores-n.UnavailableCores >= max(minIdleFraction*coreCount, float64(taskCount)*min(1, minIdleFraction*coreCount))
+	return coreCount-n.getUsedCores() >= max(minIdleFraction*coreCount, float64(taskCount)*min(1, minIdleFraction*coreCount))
 }
 
 func (n *node) canLead() bool { return n.IsActive && n.IsHealthy }

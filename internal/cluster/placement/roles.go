@@ -37,10 +37,11 @@ func (leaderRole) getLoad(n *node) float64  { return n.getLeaderLoad() }
 func (leaderRole) getRate(g *group) float64 { return g.Load.getLeaderRate() }
 func (leaderRole) isMoving() bool           { return false }
 
-// listMovableShards omits a shard whose copy is in progress, because a new leader starts the snapshot again.
+// listMovableShards omits a shard whose copy is in progress, because a new leader starts the snapshot again. In
+// either role, a node with a split in progress neither gives nor takes a shard: its counts and loads are about to change.
 func (leaderRole) listMovableShards(source *node) []*group {
 	return slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool {
-		return g.replicas[0].node != source || g.hasMoved || g.hasNewLeader ||
+		return g.replicas[0].node != source || g.hasMoved || g.hasNewLeader || source.splitCount > 0 ||
 			!g.IsDamaged && slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming && r.node.IsHealthy && !r.LacksSpace })
 	})
 }
@@ -58,7 +59,7 @@ func (leaderRole) canEvenCounts(origin, target *node) bool {
 }
 
 func (leaderRole) canMove(g *group, source, target *node) bool {
-	return target != source && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
+	return target != source && target.splitCount == 0 && target.siteRank <= source.siteRank && g.replicas[g.findReplica(target)].canKeepLeadership()
 }
 
 func (leaderRole) listTargets(g *group, _ []*node) []*node {
@@ -95,7 +96,7 @@ func (r replicaRole) isMoving() bool {
 
 // listMovableShards puts the shards that source leads last, since their moves also need a transfer.
 func (replicaRole) listMovableShards(source *node) []*group {
-	shards := slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return !g.canMoveFreely() })
+	shards := slices.DeleteFunc(slices.Clone(source.shards), func(g *group) bool { return !g.canMoveFreely() || source.splitCount > 0 })
 	slices.SortStableFunc(shards, func(a, b *group) int { return compareBools(a.replicas[0].node == source, b.replicas[0].node == source) })
 	return shards
 }
@@ -111,11 +112,11 @@ func (replicaRole) canAffordMove(source, target *node) bool {
 }
 
 func (replicaRole) canEvenCounts(_, target *node) bool {
-	return !target.isBusy(maxCountMoveUtilization)
+	return !target.isLoaded(maxCountMoveUtilization)
 }
 
 func (r replicaRole) canMove(g *group, source, target *node) bool {
-	if !target.IsHealthy || target == source || slices.ContainsFunc(g.replicas, func(other replica) bool { return other.node != source && other.node.rack == target.rack }) {
+	if !target.IsHealthy || target == source || target.splitCount > 0 || slices.ContainsFunc(g.replicas, func(other replica) bool { return other.node != source && other.node.rack == target.rack }) {
 		return false
 	}
 	return target.site == source.site || r.sites.getPenalty(g.listOtherReplicas(source), target.site) <= r.sites.getPlacementPenalty(g.replicas)

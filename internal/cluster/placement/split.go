@@ -41,16 +41,38 @@ func (l *Load) getBusyFraction() float64 {
 	return min(l.BusyFraction, l.SustainedRate*maxCommandSeconds)
 }
 
-// planSplit splits the shard with the most load for which that helps. A cluster that is saturated everywhere has none, once each node can lead a shard.
-func (p *planner) planSplit() {
-	shards := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool { return !g.canSplit() })
+// listSplittableShards returns the shards that may be split at the median of their load, the most loaded first.
+func (p *planner) listSplittableShards() []*group {
+	if p.startableSplitCount == 0 {
+		return nil
+	}
+	shards := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
+		return !g.canSplit() || g.IsCoolingDown || g.Load.findSplitPoint().share < minSplitShare
+	})
 	slices.SortStableFunc(shards, func(a, b *group) int { return cmp.Compare(b.Load.SustainedRate, a.Load.SustainedRate) })
+	return shards
+}
+
+// planCoreSplits splits every shard that needs a second core, which no move gives it.
+func (p *planner) planCoreSplits() {
+	for _, g := range p.listSplittableShards() {
+		if reason := g.findCoreShortage(); reason != "" {
+			p.splitAtMedian(g, reason)
+		}
+	}
+}
+
+// planSingleSplit splits the shard with the most load that exceeds SplitRate, or of which a half could go to another node. A cluster that is
+// saturated everywhere has none, once each node can lead a shard.
+func (p *planner) planSingleSplit() {
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.splitCount > 0 }) {
+		return
+	}
 	mayBalance := !replicaRole{p}.isMoving()
 	maxRate, leaderCount := p.findMaxShardRate()
-	for _, g := range shards {
-		point := g.Load.findSplitPoint()
-		reason := g.findCoreShortage()
-		if reason == "" && p.SplitRate > 0 && g.Load.SustainedRate >= p.SplitRate {
+	for _, g := range p.listSplittableShards() {
+		point, reason := g.Load.findSplitPoint(), ""
+		if p.SplitRate > 0 && g.Load.SustainedRate >= p.SplitRate {
 			reason = fmt.Sprintf("it has %.0f commands a second, and the policy allows %.0f", g.Load.SustainedRate, p.SplitRate)
 		}
 		if _, isHot := g.Load.FindHotSlot(); reason == "" && g.Load.SustainedRate > maxRate && !isHot &&
@@ -60,15 +82,34 @@ func (p *planner) planSplit() {
 		if reason == "" && mayBalance {
 			reason = cmp.Or(findImbalance(leaderRole{p}, g, point, g.replicas[:1]), findImbalance(replicaRole{p}, g, point, g.replicas))
 		}
-		if reason == "" {
-			continue
+		if reason != "" {
+			p.splitAtMedian(g, reason)
+			return
 		}
-		if hot, isFound := g.Load.FindHotSlot(); isFound {
-			reason += fmt.Sprintf("; slot %d has %.0f%% of its load", hot.First, 100*hot.Share)
-		}
-		description := fmt.Sprintf("split at slot %d: %s", point.firstSlot, reason)
-		p.decisions = append(p.decisions, Decision{Action: Split, Group: g.ID, FirstSlot: point.firstSlot, Description: description})
+	}
+}
+
+func (p *planner) splitAtMedian(g *group, reason string) {
+	if hot, isFound := g.Load.FindHotSlot(); isFound {
+		reason += fmt.Sprintf("; slot %d has %.0f%% of its load", hot.First, 100*hot.Share)
+	}
+	p.splitShard(g, g.Load.findSplitPoint().firstSlot, reason)
+}
+
+// splitShard adds the decision to split g before firstSlot, unless the earlier splits have reached a limit.
+func (p *planner) splitShard(g *group, firstSlot uint32, reason string) {
+	if p.startableSplitCount == 0 || !g.canSplit() {
 		return
+	}
+	p.startableSplitCount--
+	g.markSplitting()
+	p.decisions = append(p.decisions, Decision{Action: Split, Group: g.ID, FirstSlot: firstSlot, Description: fmt.Sprintf("split at slot %d: %s", firstSlot, reason)})
+}
+
+func (g *group) markSplitting() {
+	g.IsSplitting = true
+	for _, r := range g.replicas {
+		r.node.splitCount++
 	}
 }
 
@@ -98,9 +139,9 @@ func (p *planner) findMaxShardRate() (maxRate float64, leaderCount int) {
 
 // canSplit accepts a node that is not healthy: a saturated one counts as slow beside idle ones, and needs the split most.
 func (g *group) canSplit() bool {
-	return !g.IsTopology && g.canMoveFreely() && !g.IsCoolingDown && g.Load.findSplitPoint().share >= minSplitShare &&
+	return !g.IsTopology && g.canMoveFreely() &&
 		!slices.ContainsFunc(g.replicas, func(r replica) bool {
-			return !r.node.IsActive || !r.node.CanTakeReplicas || len(r.node.shards) >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
+			return !r.node.IsActive || !r.node.CanTakeReplicas || len(r.node.shards)+r.node.splitCount >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
 		})
 }
 
@@ -111,7 +152,7 @@ func (g *group) findCoreShortage() string {
 		minBusyFraction = minHotSplitBusyFraction
 	}
 	if busyFraction < minBusyFraction || g.replicas[0].node.CoreCount < 2 ||
-		slices.ContainsFunc(g.replicas, func(r replica) bool { return !r.node.hasIdleCores(1) }) {
+		slices.ContainsFunc(g.replicas, func(r replica) bool { return !r.node.hasIdleCores(r.node.splitCount + 1) }) {
 		return ""
 	}
 	return fmt.Sprintf("it uses %.0f%% of the one core that a shard can use", 100*busyFraction)

@@ -56,9 +56,9 @@ type Router struct {
 	table atomic.Pointer[routeTable]
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 	mutex sync.Mutex
-	// nextSlotMap is the result of a split or a merge that may not have happened yet, or nil.
-	nextSlotMap atomic.Pointer[command.SlotMap]
-	returnPaths returnPathTable
+	// nextSlotMaps holds the results of the splits or the merge that may not have happened yet, or is nil.
+	nextSlotMaps atomic.Pointer[[]*command.SlotMap]
+	returnPaths  returnPathTable
 }
 
 // routeTable finds routes. It is immutable.
@@ -124,15 +124,21 @@ func (r *Router) SetSlotMap(slotMap *command.SlotMap) {
 	}
 }
 
-// ExpectSlotMap announces the slot map that a planned split or merge will produce. The Router adopts it when
-// a shard first refuses a moved slot, so calls do not wait for the topology group.
-func (r *Router) ExpectSlotMap(next *command.SlotMap) { r.nextSlotMap.Store(next) }
+// ExpectSlotMap announces the slot maps that the planned splits or merge will produce, in the order in which they take effect. The
+// Router adopts one when a shard first refuses a slot that it moves, so calls do not wait for the topology group.
+func (r *Router) ExpectSlotMap(next ...*command.SlotMap) { r.nextSlotMaps.Store(&next) }
 
 // handleWrongShard acts on the proof that shard no longer owns slot.
 func (r *Router) handleWrongShard(shard command.ShardID, slot command.Slot) {
-	current, next := r.GetSlotMap(), r.nextSlotMap.Load()
-	if next != nil && next.Version == current.Version+1 && current.FindShard(slot) == shard && next.FindShard(slot) != shard {
-		r.SetSlotMap(next)
+	current, expected := r.GetSlotMap(), r.nextSlotMaps.Load()
+	if expected == nil || current.FindShard(slot) != shard {
+		return
+	}
+	for _, next := range *expected {
+		if next.Version > current.Version && next.FindShard(slot) != shard {
+			r.SetSlotMap(next)
+			return
+		}
 	}
 }
 

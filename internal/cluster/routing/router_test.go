@@ -281,6 +281,21 @@ func TestRefusedSlotFollowsAnExpectedSplit(t *testing.T) {
 	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 1, 10*time.Millisecond)
 }
 
+func TestRefusedSlotAdoptsTheFirstExpectedSlotMapThatMovesIt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	// The first map stands for the split of another shard, and the last for a later one.
+	first, second, third := command.NewSlotMap(1), command.NewSlotMap(2), command.NewSlotMap(3)
+	first.Version, second.Version, third.Version = 2, 3, 4
+	c.routers[gatewayID].SetPlacement(2, []platform.NodeID{3, 1, 2})
+	c.routers[gatewayID].ExpectSlotMap(first, second, third)
+	c.servers[1].slots = second.Ranges[0].Slots
+	c.routers[3].SetServer(2, &echoServer{id: 3, isLeader: true, slots: second.Ranges[1].Slots})
+	c.expectAnswer(c.submit(gatewayID, routing.Call{Slot: command.SlotCount - 1}), 3, 50*time.Millisecond)
+	if version := c.routers[gatewayID].GetSlotMap().Version; version != second.Version {
+		t.Fatalf("slot map version %d, expected %d", version, second.Version)
+	}
+}
+
 func TestPacketsFindTheSuccessorOfASilentLeader(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.nodes[1].PowerOff()

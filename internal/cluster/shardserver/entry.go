@@ -178,6 +178,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	if s.leadership != 0 {
 		s.measureEntry(data, calls, startTime)
 	}
+	s.advanceSplit(startTime)
 	s.publishStats(1)
 	s.limitMemory(len(data))
 	if s.shard.GetTakenSplit() != nil {

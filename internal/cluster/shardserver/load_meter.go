@@ -21,6 +21,8 @@ const (
 	sampleDecay = 0.9
 	// slotRangeCount is the number of ranges of equal load in a measurement.
 	slotRangeCount = 16
+	// residentBytesPerRowByte estimates the size on disk of the rows that no checkpoint has yet, as early in an import.
+	residentBytesPerRowByte = 4
 )
 
 // loadMeter measures a leader's load for the placement. It counts every command, and decodes a sample of them.
@@ -62,7 +64,8 @@ func (s *Server) measureEntry(entry []byte, calls []routing.Call, startTime time
 		visitInputs(codec.NewReader(convertSyntheticEntry(entry)[entryHeaderBytes:]), m.addCommand, func(packet []byte) { shard.VisitCommands(packet, m.addCommand) })
 	}
 	if now-m.window.startTime >= loadWindow {
-		m.finishWindow(now, s.reads.servedCount)
+		_, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
+		m.finishWindow(now, s.reads.servedCount, s.store.GetCommittedDiskBytes()+(dirtyBytes+checkpointBytes)/residentBytesPerRowByte)
 	}
 }
 
@@ -95,11 +98,11 @@ func (m *loadMeter) addSlot(slot command.Slot) {
 	}
 }
 
-func (m *loadMeter) finishWindow(now time.Duration, readCount uint64) {
+func (m *loadMeter) finishWindow(now time.Duration, readCount uint64, rowBytes int64) {
 	seconds := float32((now - m.window.startTime).Seconds())
 	m.latest.Store(&meridianv1.ShardLoad{
 		CommandRate: float32(m.window.commandCount) / seconds, ReadRate: float32(readCount-m.window.startReadCount) / seconds,
-		BusyFraction: float32(m.window.busyTime.Seconds()) / seconds, Slots: summarizeSlots(m.slots.First, m.slotWeights),
+		BusyFraction: float32(m.window.busyTime.Seconds()) / seconds, Slots: summarizeSlots(m.slots.First, m.slotWeights), RowBytes: uint64(rowBytes),
 	})
 	for index, weight := range m.slotWeights {
 		// Arithmetic on denormal numbers is slow, and an idle shard should report no slots.

@@ -24,7 +24,7 @@ func TestLoadMeterCountsCommandsAndFindsAHotBook(t *testing.T) {
 			meter.addCommand(c.Append(nil))
 		}
 		meter.window.busyTime = loadWindow / 2
-		meter.finishWindow(time.Duration(window+1)*loadWindow, uint64(100*(window+1)))
+		meter.finishWindow(time.Duration(window+1)*loadWindow, uint64(100*(window+1)), 0)
 	}
 	load, bookSlot := meter.latest.Load(), uint32(command.BookSlot(commodity))
 	if load.CommandRate != 4*commandCount || load.ReadRate != 400 || load.BusyFraction != 0.5 {

@@ -65,8 +65,9 @@ func (s *Server) finishSplit(childDirectory string) {
 		return
 	}
 	s.shard.FinishSplit()
+	nextVersion := s.nextSplit.slotMapVersion
 	s.nextSplit = splitPreparation{}
-	s.updateUrgency()
+	s.startSplitPreparation(nextVersion)
 	s.checkpoints.hasForeignRows = true
 	s.publishStats(0)
 	s.group.RequestCheckpoint()

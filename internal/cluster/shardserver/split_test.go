@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -150,5 +151,46 @@ func TestNoOperationOnANewShardGetsItsParentsRows(t *testing.T) {
 				t.Errorf("the result has the parent's rows: %t, and the child's: %t", result.hasStoredRows(kept), result.hasStoredRows(moved))
 			}
 		})
+	}
+}
+
+func TestSplitWaitsForTheSlotMapOfThePreviousOne(t *testing.T) {
+	c := newTestCluster(t)
+	first := &command.SlotMap{Version: 2, Ranges: []command.ShardRange{
+		{Shard: 1, Slots: command.SlotRange{Last: 4095}}, {Shard: 3, Slots: command.SlotRange{First: 4096, Last: 8191}}, c.slotMap.Ranges[1],
+	}}
+	second := &command.SlotMap{Version: 3, Ranges: []command.ShardRange{
+		first.Ranges[0], first.Ranges[1], {Shard: 2, Slots: command.SlotRange{First: 8192, Last: 9999}}, {Shard: 4, Slots: command.SlotRange{First: 10000, Last: command.SlotCount - 1}},
+	}}
+	c.groups[2].server.ProposeSplitAfter(shard.Split{SlotMap: second, Child: 4}, first.Version)
+	if c.environment.RunFor(time.Second); c.groups[2].server.shard.HasSplit() || c.groups[4] != nil {
+		t.Fatal("the second split has started before the first")
+	}
+	c.groups[1].server.ProposeSplit(shard.Split{SlotMap: first, Child: 3})
+	c.waitBriefly(func() bool { return c.groups[3] != nil && c.groups[4] != nil })
+}
+
+// steppingClock advances with each reading, so an entry and a step of a checkpoint take time.
+type steppingClock struct {
+	platform.Runtime
+	offset time.Duration
+}
+
+func (c *steppingClock) MonotonicTime() time.Duration {
+	c.offset += time.Millisecond
+	return c.Runtime.MonotonicTime() + c.offset
+}
+
+func TestCheckpointBeforeASplitAdvancesWithEachEntry(t *testing.T) {
+	for _, isPreparing := range []bool{false, true} {
+		c := newTestCluster(t)
+		account, server := c.newAccount(c.slotMap.Ranges[0].Slots), c.groups[1].server
+		c.execute(c.newMint(account, account))
+		server.options.Runtime, server.nextSplit.isPreparing = &steppingClock{Runtime: server.options.Runtime}, isPreparing
+		// No step of this checkpoint is posted, as if the entries of a saturated shard kept it waiting.
+		active := server.cutCheckpoint(replica.Checkpoint{Index: server.appliedIndex}, func(error) {})
+		if c.execute(c.newMint(account, account)); active.hasRows != isPreparing {
+			t.Errorf("hasRows is %t after an entry while isPreparing is %t", active.hasRows, isPreparing)
+		}
 	}
 }

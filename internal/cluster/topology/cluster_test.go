@@ -11,7 +11,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/health"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -156,7 +155,7 @@ func (c *testCluster) startNode(id uint32) {
 				table.SetRecordedSlowNodes(state.ListSlowNodes())
 			}
 		},
-		PrepareSplit: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
+		PrepareSplit: func(Split) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
 	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}

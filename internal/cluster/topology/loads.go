@@ -15,6 +15,8 @@ const (
 	// recentLoadFraction and sustainedLoadFraction give the time constants of the moving averages.
 	recentLoadFraction    = 0.2
 	sustainedLoadFraction = 0.5
+	// burstFraction gives the time constant of the averages by which a burst is detected.
+	burstFraction = 0.05
 	// coolDownFraction gives the time for which a shard is measured after a change, before it is moved or split for its load.
 	// It is also the time constant of the shard's busy fraction.
 	coolDownFraction = 0.3
@@ -28,11 +30,11 @@ const DefaultMergeDelay = 25 * time.Hour
 // loadTracker averages the loads in the nodes' reports. The controller does that, so that a shard's average outlives its leaders.
 type loadTracker struct {
 	// The counts are of the controller's plans, of which there is about one in a tick.
-	recentCount, sustainedCount, coolDownCount float64
-	shards                                     map[uint32]*shardLoad
-	nodes                                      map[uint32]*nodeLoad
-	tick                                       int64
-	tickInterval                               time.Duration
+	burstCount, recentCount, sustainedCount, coolDownCount float64
+	shards                                                 map[uint32]*shardLoad
+	nodes                                                  map[uint32]*nodeLoad
+	tick                                                   int64
+	tickInterval                                           time.Duration
 	// unsettledCount is the number of further plans without a change before the cluster is settled.
 	settledCount, unsettledCount float64
 }
@@ -48,14 +50,14 @@ type shardLoad struct {
 	coldCount int64
 }
 
-type nodeLoad struct{ coreCount, busyCores, unavailableCores, sampleCount float64 }
+type nodeLoad struct{ coreCount, busyCores, unavailableCores, recentUsedCores, sampleCount float64 }
 
 func newLoadTracker(tuning Tuning) *loadTracker {
 	settleCount := float64(tuning.countTicks(tuning.SettleTime))
 	return &loadTracker{
 		recentCount: recentLoadFraction * settleCount, sustainedCount: sustainedLoadFraction * settleCount, coolDownCount: coolDownFraction * settleCount,
 		shards: map[uint32]*shardLoad{}, nodes: map[uint32]*nodeLoad{}, settledCount: settledFactor * settleCount, unsettledCount: settledFactor * settleCount,
-		tickInterval: tuning.TickInterval,
+		tickInterval: tuning.TickInterval, burstCount: burstFraction * settleCount,
 	}
 }
 
@@ -84,6 +86,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 		load.sampleCount++
 		addSample(&load.busyCores, usage.BusyCores, load.sampleCount, t.sustainedCount)
 		addSample(&load.unavailableCores, usage.UnavailableCores, load.sampleCount, t.sustainedCount)
+		addSample(&load.recentUsedCores, usage.BusyCores+usage.UnavailableCores, load.sampleCount, t.burstCount)
 	}
 	for _, shard := range state.Shards() {
 		if t.shards[shard.Id] == nil {
@@ -91,7 +94,7 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 		}
 		load := t.shards[shard.Id]
 		if load.lastSlot != shard.LastSlot {
-			load.lastSlot, load.sampleCount, load.changeCount, load.coldCount, load.Slots = shard.LastSlot, 0, 0, 0, nil
+			load.lastSlot, load.sampleCount, load.changeCount, load.coldCount, load.Slots, load.RecentBusyFraction = shard.LastSlot, 0, 0, 0, nil, 0
 		}
 		if measured := leaders[shard.Id].GetLoad(); measured != nil {
 			load.sampleCount++
@@ -99,7 +102,9 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 			addSample(&load.ReadRate, measured.ReadRate, load.sampleCount, t.recentCount)
 			addSample(&load.SustainedRate, measured.CommandRate, load.sampleCount, t.sustainedCount)
 			addSample(&load.BusyFraction, measured.BusyFraction, load.sampleCount, t.coolDownCount)
-			load.Slots = convertSlotLoads(shard, measured.Slots)
+			// This one starts from 0, so that the first sample after a split, which has its backlog, is no burst.
+			addSample(&load.RecentBusyFraction, measured.BusyFraction, t.burstCount, t.burstCount)
+			load.Slots, load.RowBytes = convertSlotLoads(shard, measured.Slots), float64(measured.RowBytes)
 			if load.coldCount++; slices.ContainsFunc(shard.Placement, func(id uint32) bool {
 				node := t.getNodeLoad(id)
 				return !load.IsCold(float64(state.Policy.GetSplitCommandRate()), node.busyCores, node.coreCount)

@@ -75,8 +75,14 @@ func (s State) findMergingShard() *meridianv1.GroupRecord {
 
 func (s State) hasStartedMerge() bool { return s.findMergingShard().GetMerge().GetMerged() != nil }
 
-// getNextShardID exceeds the ID of every shard, also of the retired ones: each has a successor with a higher ID.
-func (s State) getNextShardID() uint32 { return s.Shards()[len(s.Shards())-1].Id + 1 }
+// getNextShardID exceeds the ID of every shard and planned child, and also of the retired ones: each has a successor with a higher ID.
+func (s State) getNextShardID() uint32 {
+	var maxID uint32
+	for _, shard := range s.Shards() {
+		maxID = max(maxID, shard.Id, shard.Child.GetId())
+	}
+	return maxID + 1
+}
 
 func (s State) supportsMerges() bool { return s.Active() >= clusterversion.Version6 }
 
@@ -165,10 +171,10 @@ func (p *planner) requestMerge(request *meridianv1.MergeRequest) (mergedID uint3
 
 // checkMerge returns the reason why lower and upper, which may be nil, cannot get a plan for request now.
 func (p *planner) checkMerge(request *meridianv1.MergeRequest, lower, upper *meridianv1.GroupRecord) error {
-	merging, splitting := p.findMergingShard(), p.findSplittingShard()
+	merging := p.findMergingShard()
 	for _, id := range []uint32{request.GetLower(), request.GetUpper()} {
 		// A status lists a new shard before the controller has recorded it.
-		if id != 0 && (id == splitting.GetId() || id == splitting.GetChild().GetId() || id == merging.GetMerge().GetMerged().GetId()) {
+		if id != 0 && (p.FindGroup(id).GetChild() != nil || p.findPlannedParent(id) != nil || id == merging.GetMerge().GetMerged().GetId()) {
 			return retryableError{fmt.Errorf("the split or merge of shard %d is not recorded yet", id)}
 		} else if p.FindGroup(id) == nil || id == topologyGroupID {
 			return p.describeMissingShard(id)
@@ -230,7 +236,7 @@ func (p *planner) isAutomaticMergeAllowed(upper *meridianv1.GroupRecord) bool {
 // findMergeObstacle describes what the planned merge of upper waits for, or returns "".
 func (s State) findMergeObstacle(upper *meridianv1.GroupRecord, leaders map[uint32]*meridianv1.ReplicaReport, getReport func(uint32) *meridianv1.NodeReport) string {
 	lower := s.FindGroup(upper.Merge.Lower)
-	if s.findSplittingShard() != nil || hasUnreleasedShard(s.RetiredShards) {
+	if s.hasSplit() || hasUnreleasedShard(s.RetiredShards) {
 		return "the end of a split or of an earlier merge"
 	}
 	// A transaction with a shard that has no leader would not drain.
@@ -272,7 +278,7 @@ func (p *planner) startMerge(lower, upper *meridianv1.GroupRecord) {
 	})
 	p.editGroup(upper.Id).Merge.Merged = &meridianv1.GroupRecord{
 		Id: p.getNextShardID(), FirstSlot: lower.FirstSlot, LastSlot: upper.LastSlot, Placement: busier.Placement, Parent: upper.Id,
-		HasAutomaticBoundary: lower.HasAutomaticBoundary,
-		LastChange:           &meridianv1.PlacementChange{Time: p.wallTime, Description: fmt.Sprintf("merged from shards %d and %d", lower.Id, upper.Id)},
+		HasAutomaticBoundary: lower.HasAutomaticBoundary, MergedByOperator: !upper.Merge.Automatic && p.supportsConcurrentSplits(),
+		LastChange: &meridianv1.PlacementChange{Time: p.wallTime, Description: fmt.Sprintf("merged from shards %d and %d", lower.Id, upper.Id)},
 	}
 }

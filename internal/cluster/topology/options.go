@@ -45,8 +45,8 @@ type Options struct {
 	Incarnation uint64
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
-	// PrepareSplit tells the local replica of shard that it is about to split. It then saves a checkpoint.
-	PrepareSplit func(shard command.ShardID)
+	// PrepareSplit tells the local replica of the parent of split that it is about to split. It then saves a checkpoint.
+	PrepareSplit func(split Split)
 	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
 	ProposeSplit func(split Split, metadata []byte)
 	// PrepareMerge tells the local replica of shard, in each tick, that it is a parent of the merge mergeID, and with 0 that it no longer is.

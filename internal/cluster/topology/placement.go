@@ -93,11 +93,13 @@ func (p *planner) canTakeReplicas(node *meridianv1.NodeRecord) bool {
 }
 
 func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cluster {
+	startableSplitCount := p.countStartableSplits()
 	cluster := placement.Cluster{
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
-		MaySplit:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && !p.hasStartedMerge() && len(p.Shards()) < MaxShardCount,
-		MayMerge:  !p.Policy.GetSplitsPaused() && p.findSplittingShard() == nil && p.findMergingShard() == nil && p.getNextShardID() <= maxMergedShardID,
+		MaySplit:        !p.Policy.GetSplitsPaused() && startableSplitCount > 0 && !p.hasStartedMerge(),
+		ExtraSplitCount: max(0, startableSplitCount-1), MaySplitAhead: p.supportsConcurrentSplits(),
+		MayMerge:  !p.Policy.GetSplitsPaused() && !p.hasSplit() && p.findMergingShard() == nil && p.getNextShardID() <= maxMergedShardID,
 		SplitRate: float64(p.Policy.GetSplitCommandRate()), IsSettled: p.loads.unsettledCount == 0,
 	}
 	for index, node := range p.Nodes {
@@ -106,7 +108,7 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 			ID: node.Id, Rack: node.Location.GetRack(), Site: node.Location.GetSite(), IsActive: p.isActive(node.Id),
 			IsDead: p.observer.isDead(node.Id), IsHealthy: p.observer.isHealthy(node.Id), CanTakeReplicas: p.canTakeReplicas(node),
 			IsSlow: report.GetUsage().GetSlowness() != nil, HasUnwritableDisk: isDiskUnwritable(report), CoreCount: int(report.GetUsage().GetCoreCount()),
-			BusyCores: load.busyCores, UnavailableCores: load.unavailableCores,
+			BusyCores: load.busyCores, UnavailableCores: load.unavailableCores, RecentUsedCores: load.recentUsedCores,
 		}
 	}
 	for index, group := range groups {
@@ -126,6 +128,7 @@ func (p *planner) describeGroup(record *meridianv1.GroupRecord) placement.Group 
 		IsSplitting: record.Child != nil, IsDamaged: leader.GetDamaged(), Replicas: make([]placement.Replica, len(record.Placement)),
 	}
 	group.FirstSlot, group.LastSlot, group.HasAutomaticBoundary, group.IsCold = record.FirstSlot, record.LastSlot, record.HasAutomaticBoundary, p.loads.isCold(record.Id, p.State)
+	group.IsMergedByOperator = record.MergedByOperator
 	group.Load, group.IsCoolingDown = p.loads.getShardLoad(record.Id)
 	for index, node := range record.Placement {
 		report := p.observer.getReport(node)

@@ -147,17 +147,18 @@ func newShardLoad(commandRate, busyFraction float32, lastSlot uint32) *meridianv
 	return &meridianv1.ShardLoad{CommandRate: commandRate, BusyFraction: busyFraction, Slots: slots}
 }
 
+// One of the four shards is busy, which is no burst of the cluster.
 func TestOnlyASustainedLoadSplitsAShardAtItsMedian(t *testing.T) {
-	p := newTestPlanner(t, 3, 3, 2, 3)
+	p := newTestPlanner(t, 3, 3, 4, 3)
 	p.plan()
-	p.planUnderLoad(100, newShardLoad(10_000, 0.1, 8191))
-	if p.planUnderLoad(30, newShardLoad(100_000, 1, 8191)); p.Groups[0].Child != nil {
+	p.planUnderLoad(100, newShardLoad(10_000, 0.1, 4095))
+	if p.planUnderLoad(30, newShardLoad(100_000, 1, 4095)); p.Groups[0].Child != nil {
 		t.Fatal("a burst of 3 s split the shard")
 	}
 	if p.planUnderLoad(30, newShardLoad(100_000, 1, 16383)); p.Groups[0].Child != nil {
 		t.Fatal("a measurement of other slots split the shard")
 	}
-	if p.planUnderLoad(1, newShardLoad(100_000, 1, 8191)); p.Groups[0].Child.GetFirstSlot() != 100 || !strings.Contains(p.Groups[0].LastChange.Description, "new shard 3, split at slot 100") {
+	if p.planUnderLoad(1, newShardLoad(100_000, 1, 4095)); p.Groups[0].Child.GetFirstSlot() != 100 || !strings.Contains(p.Groups[0].LastChange.Description, "new shard 5, split at slot 100") {
 		t.Fatalf("shard %v, expected a split at slot 100", p.Groups[0])
 	}
 }

@@ -29,7 +29,7 @@ type planner struct {
 func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
 	p.planUpgrade()
-	p.finishSplit()
+	p.finishSplits()
 	p.continueMerge()
 	p.recordSlowNodes()
 	for _, group := range p.Groups {

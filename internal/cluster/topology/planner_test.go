@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
@@ -112,6 +113,7 @@ func TestShardsAreNotPlacedInTooFewRacks(t *testing.T) {
 
 func TestSplitsRunOneAtATimeAndMayBeRepeated(t *testing.T) {
 	p := newTestPlanner(t, 3, 3, 2, 3)
+	p.ActiveVersion = uint32(clusterversion.Version6)
 	p.plan()
 	p.advance()
 	expectChild := func(shard, lastSlot, expected uint32) {
@@ -125,7 +127,7 @@ func TestSplitsRunOneAtATimeAndMayBeRepeated(t *testing.T) {
 	if _, err := p.startSplit(2, 16383); !errors.As(err, new(retryableError)) {
 		t.Fatalf("second split: %v, expected a retryable error", err)
 	}
-	split, _ := p.FindSplit()
+	split := p.findSplit(1)
 	if p.plan(); p.SlotMapVersion != 1 {
 		t.Fatal("the slot map changed before any node reported the child")
 	}

@@ -1,10 +1,12 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -23,6 +25,8 @@ const (
 	// missedSplitTickCount is how long a child waits for a voter before it asks it to exist. It is below the
 	// time after which the child's leader replaces that voter.
 	missedSplitTickCount = 15
+	// maxConcurrentSplitCount bounds the slot maps that each node builds for a version of the topology.
+	maxConcurrentSplitCount = 64
 )
 
 // Split is a planned division of a shard. It takes three steps, each of which may be repeated:
@@ -33,33 +37,77 @@ const (
 //  3. When any node reports a replica of the child, the controller updates the slot map.
 //
 // A split is never cancelled, since the controller cannot know that step 2 will not happen.
+//
+// From cluster version 7 on, several shards may be in a split. They prepare their files, create their children and are recorded
+// concurrently. Only their log entries are ordered, by the children's IDs: a leader logs its split once its shard has the slot map
+// of the previous one, which that parent sends to every shard. The slot maps thus remain one sequence, on which every shard and
+// reader relies. journal/design/bursts.md has the alternatives.
 type Split struct {
 	Parent, Child command.ShardID
 	// SlotMap is the map after the split.
 	SlotMap *command.SlotMap
+	// AwaitedVersion is that of the slot map of the previous split, or 0 if the topology has recorded that.
+	AwaitedVersion uint64
 	// Nodes is the child's placement.
 	Nodes []platform.NodeID
 }
 
-// FindSplit returns the split that is in progress, if there is one.
-func (s State) FindSplit() (Split, bool) {
-	parent := s.findSplittingShard()
-	if parent == nil {
-		return Split{}, false
+// ListSplits returns the splits that are in progress, in the order in which they take effect.
+func (s State) ListSplits() (splits []Split) {
+	parents := s.listSplittingShards()
+	if len(parents) == 0 {
+		return nil
 	}
-	next := newDraft(s)
-	next.applySplit(parent)
-	return Split{
-		Parent: command.ShardID(parent.Id), Child: command.ShardID(parent.Child.Id), SlotMap: next.BuildSlotMap(),
-		Nodes: ListHosts(parent.Child),
-	}, true
+	next, awaitedVersion := newDraft(s), uint64(0)
+	for _, parent := range parents {
+		next.applySplit(parent)
+		splits = append(splits, Split{
+			Parent: command.ShardID(parent.Id), Child: command.ShardID(parent.Child.Id), SlotMap: next.BuildSlotMap(),
+			AwaitedVersion: awaitedVersion, Nodes: ListHosts(parent.Child),
+		})
+		awaitedVersion = next.SlotMapVersion
+	}
+	return splits
 }
 
-func (s State) findSplittingShard() *meridianv1.GroupRecord {
-	if index := slices.IndexFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return group.Child != nil }); index >= 0 {
+// findSplit returns the split of the shard parent, which must have one.
+func (s State) findSplit(parent uint32) Split {
+	splits := s.ListSplits()
+	return splits[slices.IndexFunc(splits, func(split Split) bool { return uint32(split.Parent) == parent })]
+}
+
+// listSplittingShards returns the parents of ListSplits.
+func (s State) listSplittingShards() (parents []*meridianv1.GroupRecord) {
+	for _, group := range s.Groups {
+		if group.Child != nil {
+			parents = append(parents, group)
+		}
+	}
+	slices.SortFunc(parents, func(a, b *meridianv1.GroupRecord) int { return cmp.Compare(a.Child.Id, b.Child.Id) })
+	return parents
+}
+
+// findPlannedParent returns the shard whose split in progress creates the shard child, or nil.
+func (s State) findPlannedParent(child uint32) *meridianv1.GroupRecord {
+	if index := slices.IndexFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return group.Child != nil && group.Child.Id == child }); index >= 0 {
 		return s.Groups[index]
 	}
 	return nil
+}
+
+func (s State) hasSplit() bool {
+	return slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return group.Child != nil })
+}
+
+func (s State) supportsConcurrentSplits() bool { return s.Active() >= clusterversion.Version7 }
+
+// countStartableSplits returns how many more splits may be in progress.
+func (s State) countStartableSplits() int {
+	maxCount := 1
+	if s.supportsConcurrentSplits() {
+		maxCount = maxConcurrentSplitCount
+	}
+	return min(maxCount, MaxShardCount-len(s.Shards())) - len(s.listSplittingShards())
 }
 
 func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
@@ -77,11 +125,11 @@ func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
 
 // startSplit plans the split of the shard that ends at lastSlot, and returns the child's ID.
 func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
-	shard, splitting := p.FindGroup(id), p.findSplittingShard()
+	shard, parent := p.FindGroup(id), p.findPlannedParent(id)
 	switch {
-	case splitting != nil && (id == splitting.Child.Id || id == splitting.Id && lastSlot == splitting.Child.FirstSlot-1):
-		// A status lists both halves before finishSplit has recorded them.
-		return 0, retryableError{fmt.Errorf("the split of shard %d is not recorded yet", splitting.Id)}
+	case parent != nil || shard.GetChild() != nil && lastSlot == shard.Child.FirstSlot-1:
+		// A status lists both halves before finishSplits has recorded them.
+		return 0, retryableError{fmt.Errorf("the split of shard %d is not recorded yet", cmp.Or(parent, shard).Id)}
 	case p.hasStartedMerge() || p.IsMerging(id):
 		return 0, retryableError{fmt.Errorf("shard %d is being merged", p.findMergingShard().Id)}
 	case shard == nil || id == topologyGroupID:
@@ -94,8 +142,8 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 		return 0, fmt.Errorf("shard %d has only slot %d", id, shard.FirstSlot)
 	case len(p.Shards()) >= MaxShardCount:
 		return 0, fmt.Errorf("the cluster has %d shards, which is the limit", len(p.Shards()))
-	case splitting != nil:
-		return 0, retryableError{fmt.Errorf("shard %d is being split", splitting.Id)}
+	case p.countStartableSplits() <= 0:
+		return 0, retryableError{fmt.Errorf("shard %d is being split", p.listSplittingShards()[0].Id)}
 	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
@@ -119,12 +167,15 @@ func (p *planner) addChild(parent *meridianv1.GroupRecord, firstSlot uint32, isA
 	return child.Id
 }
 
-// countLeaders returns the number of shards of which each node is the preferred leader.
+// countLeaders returns the number of shards, including the planned children, of which each node is the preferred leader.
 func (s State) countLeaders() map[uint32]int {
 	counts := map[uint32]int{}
 	for _, shard := range s.Shards() {
 		if len(shard.Placement) > 0 {
 			counts[shard.Placement[0]]++
+		}
+		if shard.Child != nil {
+			counts[shard.Child.Placement[0]]++
 		}
 	}
 	return counts
@@ -140,19 +191,32 @@ func (p *planner) findCompletedSplit(shard *meridianv1.GroupRecord, lastSlot uin
 	return 0, fmt.Errorf("last_slot %d: shard %d ends at slot %d", lastSlot, shard.Id, shard.LastSlot)
 }
 
-// findExecutedSplit returns the parent of the split in progress if a node reports a replica of its child, or else nil.
-func (s State) findExecutedSplit(getReport func(node uint32) *meridianv1.NodeReport) *meridianv1.GroupRecord {
-	parent := s.findSplittingShard()
-	if parent != nil && slices.ContainsFunc(ListHosts(parent), func(node platform.NodeID) bool {
+// isChildReported reports whether a node has a replica of the child of parent.
+func isChildReported(parent *meridianv1.GroupRecord, getReport func(node uint32) *meridianv1.NodeReport) bool {
+	return slices.ContainsFunc(ListHosts(parent), func(node platform.NodeID) bool {
 		return findReplicaReport(getReport(uint32(node)), parent.Child.Id) != nil
-	}) {
-		return parent
-	}
-	return nil
+	})
 }
 
-func (p *planner) finishSplit() {
-	if parent := p.findExecutedSplit(p.observer.getReport); parent != nil {
+// applyExecutedSplits applies the last split whose child is reported, and those before it, which have taken effect too. It reports
+// whether there was any.
+func (d *draft) applyExecutedSplits(getReport func(node uint32) *meridianv1.NodeReport) bool {
+	parents := d.listSplittingShards()
+	for len(parents) > 0 && !isChildReported(parents[len(parents)-1], getReport) {
+		parents = parents[:len(parents)-1]
+	}
+	for _, parent := range parents {
+		d.applySplit(parent)
+	}
+	return len(parents) > 0
+}
+
+// finishSplits stops at a child that no node reports, because the replicas of its parent must stay until one has created it.
+func (p *planner) finishSplits() {
+	for _, parent := range p.listSplittingShards() {
+		if !isChildReported(parent, p.observer.getReport) {
+			return
+		}
 		p.applySplit(parent)
 		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
 	}
@@ -163,9 +227,10 @@ type splitAttempt struct {
 	child uint32
 	// preparedIndex is what the checkpoint before the first proposal must include.
 	preparedIndex uint64
-	// nextTick is when to propose the split, after count proposals.
-	nextTick int64
-	count    int
+	// nextTick is when to propose the split, after count proposals that were first in the order.
+	nextTick   int64
+	count      int
+	isProposed bool
 }
 
 // continueSplit first has every replica save a checkpoint. The shard pauses at the split for another
@@ -177,19 +242,22 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 	attempt := &local.split
 	if attempt.child != record.Child.Id {
 		*attempt = splitAttempt{child: record.Child.Id, preparedIndex: group.AppliedIndex, nextTick: r.agent.tick + splitPrepareTickCount}
-		r.agent.options.PrepareSplit(command.ShardID(record.Id))
+		r.agent.options.PrepareSplit(r.agent.State().findSplit(record.Id))
 	}
-	if attempt.count == 0 && group.CheckpointIndex >= attempt.preparedIndex {
+	if !attempt.isProposed && group.CheckpointIndex >= attempt.preparedIndex {
 		attempt.nextTick = min(attempt.nextTick, r.agent.tick+splitFollowerTickCount)
 	}
 	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick {
 		return
 	}
-	split, _ := r.agent.State().FindSplit()
+	split := r.agent.State().findSplit(record.Id)
 	if metadata, isValid := encodeChildVoters(group.Members, split.Nodes[0]); isValid {
 		r.agent.options.ProposeSplit(split, metadata)
-		attempt.nextTick = r.agent.tick + splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift)
-		attempt.count++
+		attempt.nextTick, attempt.isProposed = r.agent.tick+splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift), true
+		// A proposal that waits for an earlier split has delayed no caller.
+		if split.AwaitedVersion == 0 {
+			attempt.count++
+		}
 	}
 }
 
@@ -231,7 +299,7 @@ func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, l
 		return
 	}
 	parent := state.FindGroup(uint32(group.Group)).GetParent()
-	if splitting := state.findSplittingShard(); splitting != nil && splitting.Child.Id == uint32(group.Group) {
+	if splitting := state.findPlannedParent(uint32(group.Group)); splitting != nil {
 		parent = splitting.Id
 	} else if merged := state.findMergingShard().GetMerge().GetMerged(); merged != nil && merged.Id == uint32(group.Group) {
 		parent = merged.Parent

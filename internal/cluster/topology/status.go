@@ -66,10 +66,8 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		ActiveVersion:      uint32(state.Active()), RequiredVersion: uint32(state.Required()),
 	}
 	getReport := func(node uint32) *meridianv1.NodeReport { return reports[node] }
-	if parent := state.findExecutedSplit(getReport); parent != nil {
+	if next := newDraft(state); next.applyExecutedSplits(getReport) {
 		// The child commits actions without the topology group, and backups and seals take their shards from the status.
-		next := newDraft(state)
-		next.applySplit(parent)
 		state, status.Settled = next.State, false
 	}
 	if next := newDraft(state); next.applyExecutedMerge(getReport) {

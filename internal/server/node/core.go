@@ -101,6 +101,8 @@ type Core struct {
 	machineFS vfs.FS
 	growth    growthTracker
 	isBusy    atomic.Bool
+	// busyShardsEndTime is the monotonic time until which the node leads busy shards.
+	busyShardsEndTime atomic.Int64
 	// derivedShard is the result of the last split or merge, until it is opened.
 	derivedShard atomic.Uint32
 
@@ -240,9 +242,13 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 	if state.SlotMapVersion > c.router.GetSlotMap().Version {
 		c.router.SetSlotMap(state.BuildSlotMap())
 	}
-	if split, isSplitting := state.FindSplit(); isSplitting {
-		c.router.SetPlacement(split.Child, split.Nodes)
-		c.router.ExpectSlotMap(split.SlotMap)
+	if splits := state.ListSplits(); len(splits) > 0 {
+		slotMaps := make([]*command.SlotMap, len(splits))
+		for index, split := range splits {
+			c.router.SetPlacement(split.Child, split.Nodes)
+			slotMaps[index] = split.SlotMap
+		}
+		c.router.ExpectSlotMap(slotMaps...)
 	}
 	c.routeMerges(state, changes)
 	if c.options.OnTopologyChange != nil {
@@ -328,15 +334,15 @@ func (c *Core) findMachine(id command.ShardID) *shardMachine {
 	return c.machines[id]
 }
 
-func (c *Core) prepareSplit(id command.ShardID) {
-	if machine := c.findMachine(id); machine != nil {
-		machine.PrepareSplit(c.agent.State().SlotMapVersion + 1)
+func (c *Core) prepareSplit(split topology.Split) {
+	if machine := c.findMachine(split.Parent); machine != nil {
+		machine.PrepareSplit(split.SlotMap.Version)
 	}
 }
 
 func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
 	if machine := c.findMachine(split.Parent); machine != nil {
-		machine.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata})
+		machine.ProposeSplitAfter(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata}, split.AwaitedVersion)
 	}
 }
 

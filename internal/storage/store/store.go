@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -35,10 +36,11 @@ type Store struct {
 	writerOptions sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
 	// ingestMutex protects the staging file, slotCopy, and the sequence numbers of the commit marker and of the last ingestion.
-	ingestMutex     sync.Mutex
-	committedNumber pebble.SeqNum
-	ingestedNumber  *pebble.SeqNum
-	slotCopy        *SlotCopy
+	ingestMutex        sync.Mutex
+	committedNumber    pebble.SeqNum
+	ingestedNumber     *pebble.SeqNum
+	slotCopy           *SlotCopy
+	committedDiskBytes atomic.Int64
 	// closeMutex protects isClosed, for the verifiers, which may outlive the store.
 	closeMutex sync.Mutex
 	isClosed   bool
@@ -154,7 +156,9 @@ func (s *Store) ingestFiles(paths ...string) error {
 	if err == nil && *s.ingestedNumber > s.committedNumber {
 		err = s.moveCommitMarker(*s.ingestedNumber)
 	}
-	s.files.setBacklog(s.database.Metrics().Levels[0].Sublevels)
+	metrics := s.database.Metrics()
+	s.files.setBacklog(metrics.Levels[0].Sublevels)
+	s.committedDiskBytes.Store(int64(metrics.DiskSpaceUsage()))
 	return wrapError("ingest table", s.options.Directory, errors.Join(s.options.classifyFileError(err), s.iterators.invalidate()))
 }
 
@@ -175,6 +179,9 @@ func (s *Store) Export(directory string) error {
 
 // DiskBytes returns the size of the store's files.
 func (s *Store) DiskBytes() int64 { return int64(s.database.Metrics().DiskSpaceUsage()) }
+
+// GetCommittedDiskBytes returns DiskBytes as of the last commit since Open, or 0. Unlike DiskBytes, it never waits for a write.
+func (s *Store) GetCommittedDiskBytes() int64 { return s.committedDiskBytes.Load() }
 
 // Close releases the files. All snapshots must be closed, and no call may be in progress.
 func (s *Store) Close() error {

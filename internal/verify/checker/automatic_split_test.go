@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -44,6 +46,49 @@ func TestAutomaticSplitsKeepEveryPromiseUnderFaultsAndABackup(t *testing.T) {
 	requireNoError(t, cluster.CheckProcesses())
 	requireNoViolation(t, traffic.verify(t, true))
 	requireRestorable(t, cluster, traffic, stopBackup, backupDirectory)
+}
+
+// Every shard is asked to split at once, and a fault strikes a leader before or during the splits.
+func TestConcurrentSplitsKeepEveryPromiseUnderFaultsAndABackup(t *testing.T) {
+	t.Parallel()
+	cluster := startRecordedCluster(t, localcluster.Options{ShardCount: 2, EnableProxies: true, NodeArguments: []string{"--history-segment-size=1MiB"}})
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	stopBackup := startContinuousBackup(t, cluster, backupDirectory)
+	traffic := startTraffic(t, cluster.Directory(), t.TempDir(), clustertest.GetBinary(t))
+	defer traffic.stopCallers()
+
+	random := rand.New(rand.NewPCG(*trafficSeed, 0))
+	for _, round := range []int{partitionRound, killRound} {
+		status := cluster.waitForStatus(t, func(status *meridianv1.ClusterStatus) bool { return status.Settled })
+		var group errgroup.Group
+		for _, shard := range status.Shards {
+			group.Go(func() error { return cluster.RunCommand(t.Context(), "split", "--shard", fmt.Sprint(shard.Id)) })
+		}
+		leader := cluster.waitForSplitSince(t, status)
+		time.Sleep(time.Duration(random.Int64N(int64(700 * time.Millisecond))))
+		injectFault(t, cluster, leader, round, func() { traffic.world.waitForAnswers(t, 500) })
+		requireNoError(t, group.Wait())
+	}
+	traffic.world.waitForAnswers(t, 500)
+	traffic.finish(t)
+	requireNoError(t, cluster.CheckProcesses())
+	requireNoViolation(t, traffic.verify(t, true))
+	requireRestorable(t, cluster, traffic, stopBackup, backupDirectory)
+}
+
+// waitForSplitSince returns the leader of a shard that has changed since previous.
+func (c *recordedCluster) waitForSplitSince(t *testing.T, previous *meridianv1.ClusterStatus) *localcluster.Node {
+	t.Helper()
+	var index int
+	status := c.waitForStatus(t, func(status *meridianv1.ClusterStatus) bool {
+		index = slices.IndexFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool {
+			return shard.Leader != 0 && !slices.ContainsFunc(previous.Shards, func(other *meridianv1.GroupStatus) bool {
+				return other.Id == shard.Id && other.LastChange.GetTime() == shard.LastChange.GetTime()
+			})
+		})
+		return index >= 0
+	})
+	return c.FindNode(status, status.Shards[index].Leader)
 }
 
 // requireRestorable stops cluster, and checks a restore of its continuous backup against the record of traffic.

@@ -46,8 +46,7 @@ func (l *ledgerSystem) drawMergeRequest(state topology.State) *meridianv1.Topolo
 	ranges := state.BuildSlotMap().Ranges
 	index := l.random.IntN(len(ranges))
 	if len(ranges) == 1 || len(ranges) < 4 && l.DrawChance(0.25) {
-		split := &meridianv1.GroupRecord{Id: uint32(ranges[index].Shard), LastSlot: uint32(ranges[index].Slots.Last)}
-		return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_SplitShard{SplitShard: split}}
+		return newSplitRequest(state.FindGroup(uint32(ranges[index].Shard)))
 	}
 	index = max(index, 1)
 	merge := &meridianv1.MergeRequest{Lower: uint32(ranges[index-1].Shard), Upper: uint32(ranges[index].Shard), Cancel: l.DrawChance(0.1)}

@@ -14,6 +14,8 @@ const (
 	loadFactor = 300
 	// simulatedCoreCount is that of each node in a seed that follows the load.
 	simulatedCoreCount = 4
+	// largeShardBytes is the size that each shard reports in half of the seeds that follow the load.
+	largeShardBytes = 1 << 30
 	// busyCoresPeriod is how long a node keeps its drawn use of the cores.
 	busyCoresPeriod = 2 * time.Second
 )
@@ -61,7 +63,7 @@ func (l *ledgerSystem) amplifyLoad(n *node, report *meridianv1.NodeReport) {
 		if load := replica.Load; load != nil {
 			replica.Load = &meridianv1.ShardLoad{CommandRate: loadFactor * load.CommandRate, ReadRate: loadFactor * load.ReadRate, BusyFraction: 1}
 			if len(l.getTopology().Shards()) < maxShardCount {
-				replica.Load.Slots = load.Slots
+				replica.Load.Slots, replica.Load.RowBytes = load.Slots, l.placement.busyCoresSeed>>8%2*largeShardBytes
 			}
 		}
 	}
@@ -95,6 +97,7 @@ func (l *ledgerSystem) schedulePolicyChange() {
 
 // placementReasons maps a part of the description of a change to the name under which it is counted.
 var placementReasons = [][2]string{
+	{"has a burst", "split for a burst"}, {"GiB of rows", "split of a large cluster"},
 	{"of the one core", "split of a busy shard"}, {"a half of the shard", "split for balance"}, {"of its load", "move for load"},
 	{"have been cold", "merge of cold shards"}, {"to merge with", "move for a merge"},
 	{" leads", "leader moved to a site"}, {"a replica in site", "replica moved to a site"},
@@ -104,6 +107,12 @@ var placementReasons = [][2]string{
 // countPlacementChanges counts each change of changes once, whichever node learns of it first.
 func (l *ledgerSystem) countPlacementChanges(changes *meridianv1.Topology) {
 	for _, group := range changes.Groups {
+		if key := fmt.Sprint("child ", group.Child.GetId()); !l.countedChanges[key] && slices.ContainsFunc(changes.Groups, func(other *meridianv1.GroupRecord) bool {
+			return other.Child != nil && other.Child.Id < group.Child.GetId()
+		}) {
+			l.countedChanges[key] = true
+			l.counts["concurrent split"]++
+		}
 		description := group.LastChange.GetDescription()
 		index := slices.IndexFunc(placementReasons, func(reason [2]string) bool { return strings.Contains(description, reason[0]) })
 		if key := fmt.Sprint(group.Id, group.LastChange.GetTime()); index >= 0 && !l.countedChanges[key] {

@@ -270,7 +270,13 @@ func (l *ledgerSystem) changeMembership() {
 	switch choice := l.random.IntN(10); {
 	case choice < 5 && len(state.Shards()) < maxShardCount:
 		shard := drawElement(l.random, state.Shards()...)
-		request.Body = &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: shard.Id, LastSlot: shard.LastSlot}}
+		request = newSplitRequest(shard)
+		if choice < 2 && 2*len(state.Shards()) <= maxShardCount+2 {
+			// All shards split at once.
+			for _, other := range state.Shards() {
+				agent.SendRequest(0, newSplitRequest(other), time.Second, func(*meridianv1.TopologyResponse, error) {})
+			}
+		}
 	case choice == 5 && len(state.Nodes) < maxNodeCount:
 		key := l.random.Uint64() | 1
 		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: l.drawLocation(fmt.Sprintf("%x", key)), JoinKey: key}}
@@ -284,6 +290,10 @@ func (l *ledgerSystem) changeMembership() {
 			l.Schedule(0, func() { l.addJoinedNode(platform.NodeID(response.CreatedId), agent.State()) })
 		}
 	})
+}
+
+func newSplitRequest(shard *meridianv1.GroupRecord) *meridianv1.TopologyRequest {
+	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: shard.Id, LastSlot: shard.LastSlot}}}
 }
 
 func (g gateway) getAgent() *topology.Agent {

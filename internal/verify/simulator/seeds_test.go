@@ -26,7 +26,7 @@ var requiredCounts = map[Target][]string{
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
 		"checked notification", "notified fill", "notified takeover", "notification gap",
-		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "shard merge", "probe during a lasting cut", "compared row",
+		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "concurrent split", "shard merge", "probe during a lasting cut", "compared row",
 		"equal digest", "missing digest", "fault damaged balances", "fault damaged digest", "replica closed for its state",
 		"fault wrong-clock", "trigger handoff sent", "corrupt machines", "undecided start", "entry with an uncertain time",
 	},

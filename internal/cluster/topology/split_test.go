@@ -1,0 +1,84 @@
+package topology
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// reportChild adds a replica of the shard child to the report of node 2.
+func (p *planner) reportChild(child uint32) {
+	report := p.observer.getReport(2)
+	index, _ := searchRecords(report.Replicas, (*meridianv1.ReplicaReport).GetGroup, child)
+	report.Replicas = slices.Insert(report.Replicas, index, &meridianv1.ReplicaReport{Group: child})
+}
+
+func TestConcurrentSplitsTakeEffectAndAreRecordedInTheOrderOfTheirChildren(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 3, 3)
+	p.plan()
+	p.advance()
+	parents := []uint32{3, 1, 2}
+	for index, parent := range slices.Concat(parents, parents) {
+		if child, err := p.startSplit(parent, p.FindGroup(parent).LastSlot); err != nil || child != uint32(4+index%3) {
+			t.Fatalf("split of shard %d: child %d and error %v, expected child %d", parent, child, err, 4+index%3)
+		}
+	}
+	if _, err := p.startSplit(5, 0); !errors.As(err, new(retryableError)) {
+		t.Fatalf("split of a planned child: %v, expected a retryable error", err)
+	}
+	splits, leaders := p.ListSplits(), map[uint32]bool{}
+	for index, split := range splits {
+		leaders[uint32(split.Nodes[0])] = true
+		if split.Parent != command.ShardID(parents[index]) || split.SlotMap.Version != uint64(2+index) || len(split.SlotMap.Ranges) != 4+index ||
+			split.AwaitedVersion != []uint64{0, 2, 3}[index] {
+			t.Fatalf("split %d is %+v with the slot map %+v", index, split, split.SlotMap)
+		}
+	}
+	if len(leaders) != 3 {
+		t.Errorf("the children are led by the nodes %v, expected all three", leaders)
+	}
+	// The second child exists, so the first split has taken effect too, although no node reports its child.
+	p.reportChild(5)
+	status := buildStatus(p.State, map[uint32]*meridianv1.NodeReport{2: p.observer.getReport(2)})
+	if p.plan(); p.SlotMapVersion != 1 || len(status.Shards) != 5 {
+		t.Fatalf("slot map version %d and %d shards in the status, expected 1 and 5", p.SlotMapVersion, len(status.Shards))
+	}
+	p.reportChild(4)
+	p.plan()
+	if remaining := p.ListSplits(); !slices.Equal(p.BuildSlotMap().Ranges, splits[1].SlotMap.Ranges) || len(remaining) != 1 ||
+		remaining[0].AwaitedVersion != 0 || remaining[0].SlotMap.Version != 4 || !slices.Equal(remaining[0].SlotMap.Ranges, splits[2].SlotMap.Ranges) {
+		t.Fatalf("slot map %+v and splits %+v after two were recorded", p.BuildSlotMap(), remaining)
+	}
+}
+
+func TestBurstSplitsEveryWideShardWithinASecondFromVersion7(t *testing.T) {
+	for version, expectedCount := range map[clusterversion.Version]int{clusterversion.Version6: 0, clusterversion.Version7: 2} {
+		p := newTestPlanner(t, 3, 3, 2, 3)
+		p.ActiveVersion = uint32(version)
+		p.plan()
+		p.planUnderLoad(100, newShardLoad(10_000, 0.1, 8191))
+		if p.planUnderLoad(3, newShardLoad(100_000, 1, 8191)); p.hasSplit() {
+			t.Fatalf("version %d: a burst of 300 ms split a shard", version)
+		}
+		if p.planUnderLoad(7, newShardLoad(100_000, 1, 8191)); len(p.ListSplits()) != expectedCount {
+			t.Errorf("version %d: %d splits after 1 s, expected %d", version, len(p.ListSplits()), expectedCount)
+		}
+	}
+}
+
+func TestLargeClusterSplitsAheadExceptWhereAnOperatorHasMerged(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 4, 3)
+	p.plan()
+	p.planMerge(3, 4, false, "test")
+	p.startMerge(p.FindGroup(3), p.FindGroup(4))
+	p.applyMerge(p.FindGroup(4), 50, 60)
+	p.planUnderLoad(50, &meridianv1.ShardLoad{RowBytes: 1 << 30})
+	if splits := p.ListSplits(); len(splits) != 2 || p.FindGroup(5).Child != nil || !strings.Contains(p.FindGroup(2).LastChange.Description, "1.0 GiB of rows") {
+		t.Fatalf("splits %+v, expected those of the shards 1 and 2", splits)
+	}
+}
