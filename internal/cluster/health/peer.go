@@ -15,6 +15,8 @@ type report struct {
 	stamp, echo, echoAge time.Duration
 	// isBusy is the sender's Source.IsBusy. It and StealTime follow echoAge, where the frames of earlier releases end.
 	isBusy bool
+	// leadsBusyShards is the sender's Source.LeadsBusyShards. It follows isBusy if it is true.
+	leadsBusyShards bool
 }
 
 func (r *report) append(buffer []byte) []byte {
@@ -22,7 +24,10 @@ func (r *report) append(buffer []byte) []byte {
 	for _, value := range append(r.delays[:StealTime:StealTime], r.stamp, r.echo, r.echoAge, r.delays[StealTime]) {
 		buffer = codec.AppendUint(buffer, uint64(value))
 	}
-	return codec.AppendBool(buffer, r.isBusy)
+	if buffer = codec.AppendBool(buffer, r.isBusy); r.leadsBusyShards {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeReport(frame []byte) (decoded report, isValid bool) {
@@ -42,6 +47,7 @@ func decodeReport(frame []byte) (decoded report, isValid bool) {
 	// An unknown StealTime must not look better than the receiver's.
 	if decoded.delays[StealTime] = maxHoldTime; reader.Len() > 0 {
 		decoded.delays[StealTime], decoded.isBusy = min(readDuration(), maxHoldTime), reader.Bool()
+		decoded.leadsBusyShards = reader.Len() > 0 && reader.Bool()
 	}
 	return decoded, reader.Err() == nil && decoded.state <= StateProbation
 }
@@ -80,7 +86,7 @@ func (p *peer) getView(now time.Duration, isBusy bool) peerView {
 	if !p.hasReport(now) {
 		return peerView{}
 	}
-	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays, areBothBusy: isBusy && p.report.isBusy}
+	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays, leadsBusyShards: p.report.leadsBusyShards, areBothBusy: isBusy && p.report.isBusy}
 }
 
 // computeRoundTripDelay returns the RoundTripDelay of a node with these peers, or 0 without a recent sample.

@@ -34,6 +34,8 @@ type Source interface {
 	GetStealFraction() float64
 	// IsBusy reports whether the node's own work uses most of the CPU time that it can get.
 	IsBusy() bool
+	// LeadsBusyShards reports whether the shards that the node leads are near the limit of their one core. It then counts as busy too.
+	LeadsBusyShards() bool
 }
 
 // Table holds the health of a node and of its peers, which are the nodes that share a shard with it. Its methods never
@@ -61,9 +63,9 @@ type Table struct {
 	history           delayHistory
 
 	// The remaining fields belong to queue.
-	source      Source
-	applyProbes queueProbes
-	isBusy      bool
+	source                  Source
+	applyProbes             queueProbes
+	isBusy, leadsBusyShards bool
 	// The window began at windowStartTime, and schedulingDelay is its value so far. The timer is due at probeTime.
 	windowStartTime, schedulingDelay, probeTime time.Duration
 }
@@ -190,7 +192,8 @@ func (t *Table) finishWindow(duration, now time.Duration) {
 		StealTime: time.Duration(t.source.GetStealFraction() * float64(windowDuration)),
 	}
 	previous := t.GetVerdict()
-	t.isBusy = t.source.IsBusy()
+	t.leadsBusyShards = t.source.LeadsBusyShards()
+	t.isBusy = t.source.IsBusy() || t.leadsBusyShards
 	t.judgeWindow(duration, now, delays, t.source.IsCatchingUp())
 	if verdict := t.GetVerdict(); verdict.IsSlow() && !previous.IsSlow() {
 		t.options.Logger.Warn("this node is much slower than its peers, so its leaders and clients leave",
@@ -223,7 +226,7 @@ func (t *Table) judgeWindow(duration, now time.Duration, delays Delays, isExempt
 func (t *Table) sendReports() {
 	t.mutex.Lock()
 	peers, frames := t.peers, make([][]byte, len(t.peers))
-	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime(), isBusy: t.isBusy}
+	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime(), isBusy: t.isBusy, leadsBusyShards: t.leadsBusyShards}
 	for index, p := range peers {
 		sent.echo, sent.echoAge = p.report.stamp, sent.stamp-p.receiveTime
 		frames[index] = sent.append(nil)

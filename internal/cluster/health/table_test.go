@@ -18,18 +18,19 @@ const (
 
 type testNode struct {
 	*environment.Node
-	table         *Table
-	syncTime      time.Duration
-	applyQueues   []platform.Queue
-	isCatchingUp  bool
-	isBusy        bool
-	stealFraction float64
-	changeCount   int
+	table                   *Table
+	syncTime                time.Duration
+	applyQueues             []platform.Queue
+	isCatchingUp            bool
+	isBusy, leadsBusyShards bool
+	stealFraction           float64
+	changeCount             int
 }
 
 func (n *testNode) GetSyncTime() time.Duration        { return n.syncTime }
 func (n *testNode) ListApplyQueues() []platform.Queue { return n.applyQueues }
 func (n *testNode) IsCatchingUp() bool                { return n.isCatchingUp }
+func (n *testNode) LeadsBusyShards() bool             { return n.leadsBusyShards }
 func (n *testNode) IsBusy() bool                      { return n.isBusy }
 func (n *testNode) GetStealFraction() float64         { return n.stealFraction }
 
@@ -236,6 +237,18 @@ func TestBusyNodeIsSlowOnlyBesidePeersWithSpareCapacity(t *testing.T) {
 		c.victim.StallQueues("apply", 5*time.Second)
 		if c.RunFor(5 * time.Second); c.nodes[0].table.IsSlow(victimID) != test.isSlow {
 			t.Errorf("%+v: the verdict is %+v", test, c.victim.table.GetVerdict())
+		}
+	}
+}
+
+func TestFollowerOfBusyShardsIsNotSlowForItsApplyDelay(t *testing.T) {
+	for _, leadsBusyShards := range []bool{false, true} {
+		c := startTestCluster(t, 1, clusterversion.Latest)
+		c.nodes[0].leadsBusyShards = leadsBusyShards
+		c.RunFor(2 * time.Second)
+		c.victim.StallQueues("apply", 5*time.Second)
+		if c.RunFor(5 * time.Second); c.nodes[0].table.IsSlow(victimID) == leadsBusyShards {
+			t.Errorf("the verdict is %+v while leadsBusyShards of a peer is %t", c.victim.table.GetVerdict(), leadsBusyShards)
 		}
 	}
 }

@@ -41,6 +41,9 @@ type peerView struct {
 	hasReport bool
 	state     State
 	delays    Delays
+	// leadsBusyShards is the peer's Source.LeadsBusyShards. The judged node executes the entries of such shards on one core too, and can
+	// lag behind with idle cores, so its ApplyDelay then says nothing of its machine.
+	leadsBusyShards bool
 	// areBothBusy says that the peer and the judged node are near their capacity. A small difference in load then makes a large one in
 	// delay, and the peer would saturate under the other's work. No load explains StealTime, so that still counts.
 	areBothBusy bool
@@ -65,6 +68,9 @@ func findOutlier(own Delays, peers []peerView) (_ Outlier, isFound bool) {
 	majorityCount := len(peers)/2 + 1
 	var delays []time.Duration
 	for signal := range Signal(SignalCount) {
+		if signal == ApplyDelay && slices.ContainsFunc(peers, func(peer peerView) bool { return peer.leadsBusyShards && peer.isUsable() }) {
+			continue
+		}
 		delays = delays[:0]
 		for _, peer := range peers {
 			if peer.isUsable() && (!peer.areBothBusy || signal == StealTime) {

@@ -36,6 +36,10 @@ func (s healthSource) GetStealFraction() float64 {
 
 func (s healthSource) IsBusy() bool { return s.core.isBusy.Load() }
 
+func (s healthSource) LeadsBusyShards() bool {
+	return s.core.options.Runtime.MonotonicTime() < time.Duration(s.core.busyShardsEndTime.Load())
+}
+
 func (s healthSource) ListApplyQueues() (queues []platform.Queue) {
 	s.core.mutex.Lock()
 	defer s.core.mutex.Unlock()

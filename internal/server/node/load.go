@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/placement"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -22,6 +23,9 @@ const stealAveragingTime, maxStealSampleWeight = 2 * time.Second, 0.15
 // A busy node uses minBusyCoreFraction of its cores, and minBusyAvailableFraction of those that are available. The leaders and
 // clients of a slow peer add about a quarter to its work.
 const minBusyCoreFraction, minBusyAvailableFraction = 0.5, 0.7
+
+// A node's shards count as busy for busyShardsHoldTime after they were. They wait while another shard splits or stalls.
+const busyShardsHoldTime = 2 * time.Second
 
 // measureLoad adds the loads of the led shards and the progress of a merge to report, and then the figures of CoreOptions.MeasureLoad.
 func (c *Core) measureLoad(report *meridianv1.NodeReport) {
@@ -40,7 +44,23 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 		c.options.MeasureLoad(report)
 		c.growth.recordUsage(report.Usage)
 		c.isBusy.Store(isBusy(report.Usage))
+		if leadsBusyShards(report) {
+			c.busyShardsEndTime.Store(int64(c.options.Runtime.MonotonicTime() + busyShardsHoldTime))
+		}
 	}
+}
+
+// leadsBusyShards reports whether at least half of the shards that the node of report leads are near the limit of their one core.
+func leadsBusyShards(report *meridianv1.NodeReport) bool {
+	ledCount, busyCount := 0, 0
+	for _, replica := range report.Replicas {
+		if load := replica.Load; load != nil {
+			if ledCount++; placement.IsShardBusy(float64(load.BusyFraction), float64(load.CommandRate)) {
+				busyCount++
+			}
+		}
+	}
+	return busyCount > 0 && 2*busyCount >= ledCount
 }
 
 // isBusy reports whether usage shows a node that is near its capacity because of its own work. One that other processes or the

@@ -36,3 +36,20 @@ func TestStealFractionFollowsLastingStealButNotOnePause(t *testing.T) {
 		t.Errorf("the steal fraction is %.2f, expected 0.4", meter.getStealFraction())
 	}
 }
+
+func TestNodeLeadsBusyShardsOnlyIfHalfAreBusyWithCommands(t *testing.T) {
+	busy := &meridianv1.ReplicaReport{Load: &meridianv1.ShardLoad{BusyFraction: 0.9, CommandRate: 40_000}}
+	starved := &meridianv1.ReplicaReport{Load: &meridianv1.ShardLoad{BusyFraction: 0.9, CommandRate: 4000}}
+	idle, followed := &meridianv1.ReplicaReport{Load: &meridianv1.ShardLoad{}}, &meridianv1.ReplicaReport{}
+	for _, test := range []struct {
+		replicas []*meridianv1.ReplicaReport
+		expected bool
+	}{
+		{[]*meridianv1.ReplicaReport{busy, idle, followed, followed}, true}, {[]*meridianv1.ReplicaReport{busy, idle, idle}, false},
+		{[]*meridianv1.ReplicaReport{starved}, false}, {[]*meridianv1.ReplicaReport{followed}, false},
+	} {
+		if actual := leadsBusyShards(&meridianv1.NodeReport{Replicas: test.replicas}); actual != test.expected {
+			t.Errorf("%v: leadsBusyShards returned %t", test.replicas, actual)
+		}
+	}
+}
