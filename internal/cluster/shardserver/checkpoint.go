@@ -99,6 +99,8 @@ type activeCheckpoint struct {
 	manifest                 manifest
 	batch                    *store.Batch
 	hasRows, hasHistoryState bool
+	// batchBytes is the size of batch after the last step. The commit releases batch on another goroutine.
+	batchBytes int64
 	// queries run on the checkpoint's rows, and on source, which was captured when it began.
 	queries []routing.Call
 	source  query.Source
@@ -195,8 +197,9 @@ func (s *Server) continueCheckpoint(active *activeCheckpoint) {
 
 // writeCheckpointStep reports whether active has all its rows.
 func (s *Server) writeCheckpointStep(active *activeCheckpoint) bool {
-	if !active.hasRows && s.shard.WriteCheckpoint() {
-		active.hasRows = true
+	if !active.hasRows {
+		active.hasRows = s.shard.WriteCheckpoint()
+		active.batchBytes = active.batch.SizeBytes()
 		s.commitCheckpoint(active)
 	}
 	return active.hasRows
@@ -238,42 +241,10 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	}
 	s.publishStats(0)
 	s.limitMemory(0)
+	s.proposer.scheduleRound()
 	s.continueSplitPreparation()
 	s.continueMerge()
 	active.done(nil)
-}
-
-// A follower above its memory limit writes minForcedStepCount steps of its checkpoint after each entry, and one more for each
-// entryBytesPerForcedStep. A step has about 192 KiB of rows, so the checkpoint outpaces an import several times.
-const (
-	minForcedStepCount      = 2
-	entryBytesPerForcedStep = 32 << 10
-)
-
-// limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it. entryBytes is the
-// size of the entry that was just executed.
-func (s *Server) limitMemory(entryBytes int) {
-	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
-	limitBytes := s.memoryClaim.updateLimit(residentBytes, s.memoryLimitBytes)
-	s.shard.SetMemoryLimit(limitBytes)
-	// The sum counts a row twice if it has changed again during its checkpoint, as most of the players' rows do.
-	pinnedBytes := min(dirtyBytes+checkpointBytes, residentBytes/16*15)
-	isOverLimit := pinnedBytes > limitBytes
-	// The node's followers stand in for those of this shard, whose memory a leader does not see.
-	isNodeOverLimit := s.memoryClaim.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
-	if s.proposer.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
-		s.checkpoints.active.endPacing()
-	}
-	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
-		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
-		for range minForcedStepCount + entryBytes/entryBytesPerForcedStep {
-			s.writeCheckpointStep(active)
-		}
-	}
-	if dirtyBytes > limitBytes/16*15 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
-		s.checkpoints.isRequested = true
-		s.group.RequestCheckpoint()
-	}
 }
 
 // ExportCheckpoint implements replica.Machine. It verifies the files and confirms the state, because another replica will copy them.

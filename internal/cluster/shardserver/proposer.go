@@ -72,8 +72,7 @@ type proposer struct {
 	server       *Server
 	refusedCount atomic.Uint64
 	sizer        entrySizer
-	// holdsBulk keeps bulk calls out of the log while unwritten changes exceed the memory limit.
-	holdsBulk atomic.Bool
+	deferred     deferredCalls
 	// isRestored is lifecycle.isRestored at the start of the period of leadership.
 	isRestored atomic.Bool
 
@@ -153,7 +152,7 @@ func (s *Server) submitCalls(calls []routing.Call) {
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header := command.PeekHeader(call.Payload)
-	call.SlotPool = selectSlotPool(header.Type, call.Sink)
+	call.SlotPool, call.WideLegCount = selectSlotPool(header.Type, call.Sink), 0
 	call.IdentifyLocation()
 	if !p.usage.hasCapacity(&call) || !header.IsUnlogged() && !p.admitToBacklog(&call, now) {
 		return false
@@ -167,13 +166,18 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 		p.reads = append(p.reads, call)
 		return true
 	}
-	p.queueCall(call)
+	if !p.deferCall(&call, header, now) {
+		p.queueCall(call)
+	}
 	p.server.preloadActor(header)
 	return true
 }
 
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
-func (p *proposer) releaseCall(call *routing.Call) { p.usage.addOutstandingCalls(call, -1) }
+func (p *proposer) releaseCall(call *routing.Call) {
+	p.usage.addOutstandingCalls(call, -1)
+	p.deferred.window.removeCall(call)
+}
 
 // answerCall replies to an admitted call from outside the apply queue.
 func (p *proposer) answerCall(call routing.Call, status routing.Status, payload []byte) {
@@ -241,7 +245,11 @@ func (p *proposer) takeCommittedCalls(data []byte, commitTime time.Duration) (ca
 
 func (p *proposer) hasCalls(class routing.Class) bool {
 	return len(p.queued[class]) > 0 && (class != routing.ClassCheckout || p.window.admitsCheckouts()) &&
-		(class != routing.ClassBulk || !p.holdsBulk.Load() && !p.bulkThrottle.isPaused)
+		(class != routing.ClassBulk || !p.bulkThrottle.isPaused) && (class == routing.ClassSession || p.deferred.getPressure() < pressureFull)
+}
+
+func (p *proposer) hasPackets() bool {
+	return len(p.packets) > 0 && p.deferred.getPressure() < pressureFull
 }
 
 func (p *proposer) canPropose() bool {
@@ -253,7 +261,7 @@ func (p *proposer) canPropose() bool {
 			return true
 		}
 	}
-	return len(p.control) > 0 || len(p.packets) > 0
+	return len(p.control) > 0 || p.hasPackets() || p.canReleaseCalls()
 }
 
 func (p *proposer) canConfirm() bool { return !p.isConfirming && len(p.reads) > 0 }
@@ -295,7 +303,8 @@ func (p *proposer) submitBatches() {
 func (p *proposer) proposeEntry() (expired []routing.Call) {
 	const inputOverheadBytes = 5
 	packetCount, size, earlierCount := 0, 0, len(p.proposed)
-	for ; packetCount < len(p.packets) && size < entryPacketBytes; packetCount++ {
+	p.updateDeferredCalls()
+	for hasPackets := p.hasPackets(); hasPackets && packetCount < len(p.packets) && size < entryPacketBytes; packetCount++ {
 		size += len(p.packets[packetCount])
 	}
 	p.packetBytes, p.sizer.packetBytes = p.packetBytes-size, size
@@ -374,7 +383,7 @@ func (p *proposer) takeConfirmedReads(spare []routing.Call) []routing.Call {
 func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads, p.hints)
+	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.deferred.takeCalls(), p.reads, p.proposedReads, p.hints)
 	if p.isConfirming {
 		unlogged = append(unlogged, p.confirming...)
 	}

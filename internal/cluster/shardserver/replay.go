@@ -46,7 +46,9 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 		for _, entry := range entries {
 			s.Apply(entry.Index, entry.Data)
 		}
-		isReady := func() bool { return !s.isHandingOver && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
+		isReady := func() bool {
+			return !s.isHandingOver && (s.checkpoints.active == nil || s.proposer.deferred.getPressure() == pressureNone)
+		}
 		if !s.isStopped() {
 			s.pollUntil(isReady, func() {
 				merge, _ := s.shard.GetFrozenMerge()

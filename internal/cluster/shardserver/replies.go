@@ -74,7 +74,11 @@ func (b *replyBuffer) deliver(p *proposer) {
 	for index := range b.replies {
 		p.releaseCall(&b.replies[index].call)
 	}
-	p.mutex.Unlock()
+	if len(p.deferred.lanes[wideLane].calls) > 0 {
+		p.scheduleAndUnlock()
+	} else {
+		p.mutex.Unlock()
+	}
 	start := 0
 	for index := range b.replies {
 		next := &b.replies[index]

@@ -58,6 +58,8 @@ func (s *Server) runTick() {
 		s.ticks.idleTime += tickInterval
 	}
 	s.logKnownRevocations()
+	s.limitMemory(0)
+	s.proposer.updateWideWindow(s.shard.CountWideLoads())
 	s.proposer.scheduleRound()
 	if s.shard.IsFrozen() {
 		s.runFrozenTick()

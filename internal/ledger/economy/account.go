@@ -59,7 +59,7 @@ type accountState struct {
 	marketBalance int64
 	state         writeback.State
 	isFrozen      bool
-	isReferenced  bool
+	flags         residencyFlags
 	// coversAll inverts the items' marks: an item is under the lease if its mark differs from coversAll.
 	coversAll bool
 	// hasLinks is true once items has outgrown one page; index then has a link for each contained item.
@@ -82,7 +82,7 @@ type accountState struct {
 	index paged.Root
 }
 
-// modify must be called before any change to the account or its trees.
+// modify must be called before any change to the account or its index, and modifyItems before any change to its items.
 func (a account) modify() {
 	if !a.state.IsOpen() {
 		a.openRow()
@@ -92,10 +92,17 @@ func (a account) modify() {
 func (a account) openRow() {
 	// A reserved plan may have held the account since getAccount.
 	a.verifyScalars()
-	a.economy.tracker.ModifyTableRow(&a.state, a.address, a.getSizeBytes())
+	if !a.economy.tracker.IsModified(&a.state) {
+		a.selectItemPinning()
+	}
+	a.economy.tracker.ModifyTableRow(&a.state, a.address, a.getPinnedBytes())
 }
 
-func (a *accountState) getSizeBytes() int64 {
+// getPinnedBytes returns the memory that the account keeps while it is dirty.
+func (a *accountState) getPinnedBytes() int64 {
+	if a.flags&pinsItems == 0 {
+		return accountOverheadBytes + a.index.LastPageBytes()
+	}
 	return accountOverheadBytes + a.items.LastPageBytes() + a.index.LastPageBytes()
 }
 
@@ -103,7 +110,12 @@ func (a *accountState) isEmpty() bool {
 	return a.marketBalance == 0 && a.epoch == 0 && a.inventoryVersion == 0 && !a.isFrozen && a.index.IsEmpty()
 }
 
-func (a account) getItems() paged.Tree { return a.economy.pages.GetTree(&a.items) }
+func (a account) getItems() paged.Tree {
+	if a.items.IsUnloaded() {
+		a.reloadItems()
+	}
+	return a.economy.pages.GetTree(&a.items)
+}
 
 func (a account) getIndex() paged.Tree { return a.economy.pages.GetTree(&a.index) }
 
@@ -120,7 +132,7 @@ func (a *accountState) initialize(accountID uint64) {
 
 // evictTrees releases the memory of the account's trees, which have no dirty page.
 func (a account) evictTrees() {
-	a.getItems().Evict()
+	a.economy.pages.GetTree(&a.items).Evict()
 	a.getIndex().Evict()
 }
 
@@ -166,7 +178,7 @@ func (a *accountState) appendScalars(buffer []byte) []byte {
 
 func (a account) readValue(reader *codec.Reader) {
 	a.readScalars(reader)
-	a.getItems().Read(reader)
+	a.economy.pages.GetTree(&a.items).Read(reader)
 	a.getIndex().Read(reader)
 }
 

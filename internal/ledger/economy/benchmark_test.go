@@ -47,6 +47,8 @@ type discardingWriter struct{}
 func (discardingWriter) Set(_, _ []byte) {}
 func (discardingWriter) Delete([]byte)   {}
 
+func (discardingWriter) Patch(_, _ []byte, _ rows.Merge) {}
+
 // benchmarkWorld is a shard of checked-out players.
 type benchmarkWorld struct {
 	*testShard

@@ -29,6 +29,7 @@ func (e *Economy) Commit(
 	m.command, m.plan, m.effects = c, plan, effects
 	e.loadLegs(plan)
 	m.listHolders()
+	addedBytes := e.tracker.CountAddedBytes()
 	switch {
 	case c.Type == command.TypeTransaction && len(plan.vote.shipments)+len(plan.vote.placements) == 0:
 		m.commitOperations(&plan.vote)
@@ -49,6 +50,7 @@ func (e *Economy) Commit(
 			local.account.inventoryVersion++
 		}
 	}
+	e.countColdChanges(plan, e.tracker.CountAddedBytes()-addedBytes)
 	e.decidedPlan = nil
 	return deliveredItemID
 }

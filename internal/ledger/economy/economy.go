@@ -45,6 +45,10 @@ type Usage struct {
 	DirtyBytes int64
 	// CheckpointBytes is the part of ResidentBytes that stays resident until the next EndCheckpoint.
 	CheckpointBytes int64
+	// ColdDirtyBytes estimates the memory that only the next checkpoint keeps resident: that of the accounts without a lease that
+	// have changed since the last one began, and did not change in the interval before. ColdCheckpointBytes is that of the
+	// checkpoint in progress.
+	ColdDirtyBytes, ColdCheckpointBytes int64
 	// AccountCount and LocationCount are the numbers of resident accounts and session fences.
 	AccountCount, LocationCount int
 }
@@ -67,8 +71,9 @@ type Economy struct {
 	accounts  accountMap
 	residency residency
 	preloaded preloadCache
-	// loadedKey and loadedValue are the scratch space of admitAccount.
+	// loadedKey and loadedValue are the last row that readAccountRow has read. loadedAccountID is its account, or 0 if it may be outdated.
 	loadedKey, loadedValue []byte
+	loadedAccountID        uint64
 
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
 	itemCounters []itemCounter
@@ -102,7 +107,7 @@ func Open(config Config) (*Economy, error) {
 		entryVersion: command.EntryVersion8,
 
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
-		residency: residency{limitBytes: config.MemoryLimitBytes},
+		residency: residency{limitBytes: config.MemoryLimitBytes, largePageBytes: defaultLargePageBytes},
 	}
 	tracker.SetTable((*accountRows)(e))
 	e.evaluator.economy, e.committer.economy = e, e
@@ -126,6 +131,7 @@ func (e *Economy) Usage() Usage {
 	return Usage{
 		ResidentBytes: e.getResidentBytes(), DirtyBytes: e.tracker.DirtyBytes(),
 		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.count, LocationCount: e.fences.Len(),
+		ColdDirtyBytes: e.residency.coldDirtyBytes, ColdCheckpointBytes: e.residency.coldCheckpointBytes,
 	}
 }
 
@@ -134,6 +140,7 @@ func (e *Economy) BeginCheckpoint(writer rows.Writer) {
 	e.supply.flushChanges()
 	e.tracker.BeginCheckpoint(writer)
 	e.pages.BeginCheckpoint()
+	e.residency.coldDirtyBytes, e.residency.coldCheckpointBytes = 0, e.residency.coldDirtyBytes
 }
 
 // WriteCheckpoint implements rows.Checkpointer.
@@ -143,6 +150,7 @@ func (e *Economy) WriteCheckpoint() (complete bool) { return e.tracker.WriteChec
 func (e *Economy) EndCheckpoint() {
 	e.tracker.EndCheckpoint()
 	e.preloaded.invalidate()
+	e.loadedAccountID, e.residency.coldCheckpointBytes = 0, 0
 	e.supply.evictBlocks()
 	e.evictFences()
 }

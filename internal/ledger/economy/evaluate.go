@@ -60,8 +60,13 @@ func (e *Economy) EvaluateWithinLimit(c *command.Command, plan *Plan, maxMovedBy
 func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes int) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
 	e.decidedPlan, v.maxMovedBytes, v.remainingMoveBytes = nil, maxMovedBytes, maxMovedBytes
+	e.trimAfterLoads()
+	loadedBytes := e.countLoadedBytes()
 	v.begin(c, plan)
 	err := v.checkGuards()
+	if loads := &e.residency.wideLoads; command.IsWide(len(c.Legs)) {
+		*loads = WideLoads{loads.AccountCount + int64(len(plan.legs)), loads.LoadedBytes + e.countLoadedBytes() - loadedBytes}
+	}
 	if err == nil && e.rules != nil {
 		err = v.checkCatalog()
 	}

@@ -35,7 +35,7 @@ func (m *committer) commitImport(actor *leg) {
 	}
 	columns := m.plan.columns
 	firstID, attributes, supply := m.plan.vote.createdIDs[0].value, columns.Attributes, &m.economy.supply
-	actor.account.modify()
+	actor.account.modifyItems()
 	actor.account.getItems().Grow(len(columns.Types), len(attributes))
 	for index, itemType := range columns.Types {
 		item := Item{ID: firstID + uint64(index), Version: 1, Quantity: columns.Quantities[index], Type: itemType}

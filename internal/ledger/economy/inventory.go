@@ -66,7 +66,7 @@ func (a account) setCovered(cursor paged.Cursor, isCovered bool) {
 	if a.isCovered(cursor) == isCovered {
 		return
 	}
-	a.modify()
+	a.modifyItems()
 	cursor.SetMarked(isCovered != a.coversAll)
 	if isCovered {
 		a.coveredItemCount++
@@ -120,7 +120,7 @@ func (a account) unlinkItem(itemID, containerID uint64) {
 // its former contents or the item count meanwhile. The old row is kept in the index as displaced, so
 // that the stored rows always equal the sum of the applied effects, which the audit relies on.
 func (a account) receiveItem(item *Item, containerID uint64, isCovered bool) {
-	a.modify()
+	a.modifyItems()
 	cursor, found := a.findItem(item.ID)
 	if found {
 		displaced := cursor.Record()
@@ -161,7 +161,7 @@ func (a account) deleteItem(itemID, reservedVersion uint64) {
 
 // removeItem deletes the item at cursor, which has key.
 func (a account) removeItem(cursor paged.Cursor, key paged.Key) {
-	a.modify()
+	a.modifyItems()
 	if wasMarked := cursor.Delete(); wasMarked != a.coversAll {
 		a.coveredItemCount--
 	}
@@ -174,7 +174,7 @@ func (a account) removeItem(cursor paged.Cursor, key paged.Key) {
 
 // updateItem replaces the state of an item that stays in the account.
 func (a account) updateItem(item *Item) {
-	a.modify()
+	a.modifyItems()
 	cursor := a.mustFindItem(item.ID)
 	if previousContainer := cursor.Key().Low; previousContainer != item.Container {
 		a.unlinkItem(item.ID, previousContainer)

@@ -156,7 +156,7 @@ func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
 
 // replaceLease gives the account's lease to session, with no item or all of them, in O(1).
 func (a account) replaceLease(session command.Session, coversAll bool) {
-	a.modify()
+	a.modifyItems()
 	a.getItems().ClearMarks()
 	a.session, a.coversAll, a.coveredItemCount = session, coversAll, 0
 	if coversAll {

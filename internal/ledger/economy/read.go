@@ -15,11 +15,11 @@ import (
 // state of a lease whose session is draining. It changes no replicated state, and must not be called
 // between an Evaluate and its Reserve or Commit.
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
-	loadCount := e.residency.loadCount
+	loadedBytes := e.countLoadedBytes()
 	result.Accounts = result.Accounts[:0]
 	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
 	// A leader that only serves reads applies no log entry, after which it would trim.
-	if e.residency.loadCount != loadCount || e.needsEviction() {
+	if e.countLoadedBytes() != loadedBytes || e.needsEviction() {
 		e.Trim()
 	}
 	return err == nil
@@ -41,6 +41,7 @@ func (v *evaluator) evaluateRead() *meridianv1.Error {
 			panicInvariant("account %d: encoding its view: %v", read.id, marshalErr)
 		}
 		v.plan.vote.views = append(v.plan.vote.views, encoded)
+		v.economy.unloadLargePages()
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ func openEconomy(t testing.TB, reader rows.Reader, slots command.SlotRange, memo
 	if err != nil {
 		t.Fatal(err)
 	}
+	if memoryLimitBytes == 1 {
+		opened.residency.largePageBytes = 0
+	}
 	return opened
 }
 

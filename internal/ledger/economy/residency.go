@@ -21,6 +21,20 @@ const (
 	// Below that, Trim skips up to baseSkipCount such accounts, and skipCountPerLoad more for each load.
 	baseSkipCount    = 4
 	skipCountPerLoad = 32
+	// An entry whose loads exceed 1/earlyTrimDivisor of the limit is trimmed between its commands.
+	earlyTrimDivisor = 16
+	// Finding a row takes about as long as reading rowLookupBytes of it.
+	rowLookupBytes = 4 << 10
+)
+
+// residencyFlags is the part of an account's state that differs between replicas.
+type residencyFlags uint8
+
+const (
+	// isReferenced means that the account was used since Trim last examined it.
+	isReferenced residencyFlags = 1 << iota
+	// pinsItems means that the last page of the items may differ from the stored one, unless the account is clean.
+	pinsItems
 )
 
 // residency decides which accounts to evict. Every resident account is in exactly one of its queues.
@@ -40,7 +54,22 @@ type residency struct {
 	loadCount int
 	// leasedEvictionCount counts the evictions of accounts with a live lease.
 	leasedEvictionCount uint64
+	// trimmedBytes is the resident size at the end of the last Trim.
+	trimmedBytes int64
+
+	// largePageBytes is defaultLargePageBytes, except in tests.
+	largePageBytes int64
+	largePages     largePageQueue
+	// See Usage for the meaning of these.
+	coldDirtyBytes, coldCheckpointBytes int64
+	wideLoads                           WideLoads
+	// loadedBytes is the cost of all reads of accounts' rows.
+	loadedBytes int64
 }
+
+// WideLoads counts the local accounts of the commands that are command.IsWide, and the bytes that their evaluations have
+// read from storage. It differs between replicas.
+type WideLoads struct{ AccountCount, LoadedBytes int64 }
 
 type accountQueue []slab.Address
 
@@ -60,7 +89,7 @@ func (e *Economy) getAccount(accountID uint64) account {
 		return e.admitAccount(accountID)
 	}
 	resident.verifyScalars()
-	resident.isReferenced = true
+	resident.flags |= isReferenced
 	return account{resident, e}
 }
 
@@ -72,18 +101,33 @@ func (e *Economy) findOrAdmitAccount(accountID uint64) account {
 	return e.admitAccount(accountID)
 }
 
-func (e *Economy) admitAccount(accountID uint64) account {
-	value, isPreloaded := e.preloaded.take(accountID)
-	if !isPreloaded {
+// readAccountRow returns the stored row of accountID, which is empty if there is none. It is valid until the next call.
+func (e *Economy) readAccountRow(accountID uint64) []byte {
+	if accountID == e.loadedAccountID {
+		return e.loadedValue
+	}
+	if value, isPreloaded := e.preloaded.take(accountID); isPreloaded {
+		e.loadedValue = append(e.loadedValue[:0], value...)
+	} else {
 		e.loadedKey = appendAccountKey(e.loadedKey[:0], accountID)
 		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
-		value = e.loadedValue
 	}
+	e.loadedAccountID = accountID
+	e.residency.loadedBytes += rowLookupBytes + int64(len(e.loadedValue))
+	return e.loadedValue
+}
+
+func (e *Economy) admitAccount(accountID uint64) account {
+	value := e.readAccountRow(accountID)
 	address := e.accounts.states.Allocate(1).Address
 	loaded := account{e.accounts.getState(address), e}
 	loaded.initialize(accountID)
 	if loaded.address = address; len(value) > 0 {
-		if err := decodeValue(value, loaded.readValue); err != nil {
+		readValue := loaded.readValue
+		if int64(len(value)) > e.residency.largePageBytes {
+			readValue = loaded.readValueWithoutItems
+		}
+		if err := decodeValue(value, readValue); err != nil {
 			panicCorrupt(fmt.Errorf("row of account %d: %w", accountID, err))
 		}
 	}
@@ -125,6 +169,36 @@ func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = li
 // Trim evicts clean accounts and pages while memory is over the limit, with a bounded amount of work.
 // Dirty ones stay until a checkpoint has stored them.
 func (e *Economy) Trim() {
+	e.unloadLargePages()
+	e.evictAccounts()
+	e.residency.trimmedBytes = e.getResidentBytes()
+}
+
+// trimAfterLoads precedes an evaluation, so that the memory does not depend on the number of commands in an entry.
+func (e *Economy) trimAfterLoads() {
+	if state := &e.residency; state.limitBytes > 0 && e.getResidentBytes()-state.trimmedBytes > state.limitBytes/earlyTrimDivisor {
+		e.Trim()
+	}
+}
+
+func (e *Economy) countLoadedBytes() int64 {
+	return e.residency.loadedBytes + e.pages.CountLoadedBytes()
+}
+
+// CountWideLoads returns the totals since Open.
+func (e *Economy) CountWideLoads() WideLoads { return e.residency.wideLoads }
+
+// countColdChanges adds addedBytes, which the commit of plan has made dirty, to Usage.ColdDirtyBytes if it changed an account without a lease.
+func (e *Economy) countColdChanges(plan *Plan, addedBytes int64) {
+	for index := range plan.legs {
+		if plan.legs[index].account.session.Location == 0 {
+			e.residency.coldDirtyBytes = max(0, e.residency.coldDirtyBytes+addedBytes)
+			return
+		}
+	}
+}
+
+func (e *Economy) evictAccounts() {
 	queues := &e.residency
 	budget, skipBudget := baseTrimCount+trimCountPerLoad*queues.loadCount, baseSkipCount+skipCountPerLoad*queues.loadCount
 	queues.loadCount = 0
@@ -155,7 +229,7 @@ func (e *Economy) isKeptForLease(resident *accountState) bool {
 }
 
 func isActive(resident *accountState) bool {
-	return resident.isReferenced || resident.isHeld() || resident.session.Location != 0
+	return resident.flags&isReferenced != 0 || resident.isHeld() || resident.session.Location != 0
 }
 
 func (e *Economy) isAwaitingCheckpoint(resident *accountState) bool {
@@ -175,7 +249,7 @@ func (e *Economy) endProbation(resident *accountState) {
 
 // examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
 func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
-	if !oldest.isReferenced && e.isEvictable(oldest) {
+	if oldest.flags&isReferenced == 0 && e.isEvictable(oldest) {
 		// The fence of a session that is in use is resident.
 		if holder := (sessionReference{e.fences.Get(hashtable.ID(oldest.session.Location)), oldest.session.Incarnation}); holder.getStatus(oldest.id) == sessionOpen {
 			e.residency.leasedEvictionCount++
@@ -183,7 +257,7 @@ func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
 		e.evictAccount(oldest)
 		return 0
 	}
-	oldest.isReferenced = false
+	oldest.flags &^= isReferenced
 	e.residency.active.push(oldest)
 	return e.pages.GetTree(&oldest.items).EvictPages() + e.pages.GetTree(&oldest.index).EvictPages()
 }
@@ -206,4 +280,5 @@ func (e *Economy) SetSlots(slots command.SlotRange) {
 		})
 	}
 	e.preloaded.invalidate()
+	e.loadedAccountID = 0
 }

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
 const (
@@ -32,6 +33,8 @@ func (w *copyingWriter) Set(key, value []byte) {
 	w.offset += copy(w.buffer[w.offset:], value)
 	w.rowCount++
 }
+
+func (w *copyingWriter) Patch(key, patch []byte, _ rows.Merge) { w.Set(key, patch) }
 
 func (w *copyingWriter) Delete(key []byte) { w.Set(key, nil) }
 

@@ -49,8 +49,11 @@ type book struct {
 	// bookContents is nil while the book is evicted.
 	*bookContents
 	market *Market
-	// The checkpoint generations of the last change and the last use.
-	changedGeneration, usedGeneration uint64
+	// changedGeneration is the checkpoint generation of the last change.
+	changedGeneration uint64
+	// isReferenced is true if the book was used since Trim last examined it. isCold is true if it is part of Usage.ColdDirtyBytes
+	// in changedGeneration.
+	isReferenced, isCold bool
 	// heapIndex is the index in Market.expiringBooks, or -1. Its width keeps a book within two cache lines.
 	heapIndex int32
 	// hasUncapturedChanges is true from a change until a checkpoint captures it.

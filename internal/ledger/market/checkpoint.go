@@ -44,6 +44,7 @@ func (m *Market) BeginCheckpoint(writer rows.Writer) {
 	}
 	state.generation++
 	state.writer, m.dirtyBytes = writer, 0
+	m.residency.coldDirtyBytes, m.residency.coldCheckpointBytes = 0, m.residency.coldDirtyBytes
 	state.changedBooks, state.unwrittenBooks = state.unwrittenBooks, state.changedBooks
 	if !state.hasLayoutRow {
 		writer.Set(layoutKey, []byte{layoutVersion})
@@ -71,13 +72,16 @@ func (m *Market) WriteCheckpoint() (complete bool) {
 }
 
 // EndCheckpoint implements rows.Checkpointer.
-func (m *Market) EndCheckpoint() { m.checkpoint.durableGeneration = m.checkpoint.generation }
+func (m *Market) EndCheckpoint() {
+	m.checkpoint.durableGeneration, m.residency.coldCheckpointBytes = m.checkpoint.generation, 0
+}
 
 // beginChange must precede each change of b.
 func (m *Market) beginChange(b *book) {
 	if state := &m.checkpoint; b.changedGeneration != state.generation {
 		b.captureChanges()
-		b.changedGeneration, b.usedGeneration, b.hasUncapturedChanges = state.generation, state.generation, true
+		m.countFirstChange(b)
+		b.changedGeneration, b.hasUncapturedChanges = state.generation, true
 		state.changedBooks = append(state.changedBooks, b)
 	}
 }

@@ -57,6 +57,24 @@ func TestTrimEvictsOnlyIdleCheckpointedBooks(t *testing.T) {
 	requireEqual(t, "reloaded book", f.readBook(seller), expected)
 }
 
+func TestChangedSmallBooksAreColdAndTrimFollowsTheirGrowth(t *testing.T) {
+	const roundCount, bookCount, limitBytes = 4, 1000, 8 * 1000 * bookHeaderBytes
+	f := newFixture(t)
+	f.SetMemoryLimit(limitBytes)
+	for round := range uint32(roundCount) {
+		for index := range uint32(bookCount) {
+			f.runCommand(setMarket(newPlacement(buyer, buy, 10, 1), 1+round*bookCount+index))
+		}
+		f.Trim()
+		if usage := f.Usage(); usage.ColdDirtyBytes < bookCount*bookContentsBytes || usage.BookCount > bookCount*11/10 {
+			t.Fatalf("usage %+v in round %d, expected about %d resident books, all cold", usage, round, bookCount)
+		}
+		f.takeCheckpoint()
+	}
+	f.runCommand(setMarket(newPlacement(buyer, buy, 10, 1), roundCount*bookCount))
+	requireEqual(t, "cold bytes of a book that changes in every interval", f.Usage().ColdDirtyBytes, 0)
+}
+
 func TestSplitDividesBooksBetweenShards(t *testing.T) {
 	const bookCount = 200
 	f := newFixture(t)

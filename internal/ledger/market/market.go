@@ -15,14 +15,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
-const (
-	// maxEvictableOrderCount keeps a book resident if loading it would stall the shard for over a few
-	// milliseconds.
-	maxEvictableOrderCount = 8192
-	// trimBookCount is the number of books that one Trim examines.
-	trimBookCount = 16
-)
-
 // Config holds the parameters of Open.
 type Config struct {
 	Rows  rows.Reader
@@ -35,6 +27,9 @@ type Config struct {
 type Usage struct {
 	ResidentBytes int64
 	DirtyBytes    int64
+	// ColdDirtyBytes is the memory of the small books that only the next checkpoint keeps resident: they have changed since
+	// the last one began, and did not change in the interval before. ColdCheckpointBytes is that of the checkpoint in progress.
+	ColdDirtyBytes, ColdCheckpointBytes int64
 	// BookCount is the number of resident books.
 	BookCount int
 }
@@ -61,7 +56,6 @@ type Market struct {
 	residentBooks []*book
 	// regionalBooks has the books of each commodity outside the global market, in market order.
 	regionalBooks map[uint32][]regionalBook
-	trimCursor    int
 	expiringBooks bookHeap
 	// sequence is the last sequence number: the maximum of the books' lastSequence.
 	sequence uint64
@@ -78,6 +72,7 @@ type Market struct {
 	changes       changeDigest
 	residentBytes int64
 	dirtyBytes    int64
+	residency     residency
 	// uses is the scratch space of Prefetch.
 	uses []bookUse
 }
@@ -130,7 +125,7 @@ func (m *Market) findBook(id command.BookID) *book {
 			panic(fmt.Sprintf("market: the replica cannot continue: %v", err))
 		}
 	}
-	b.usedGeneration = m.checkpoint.generation
+	b.isReferenced = true
 	return b
 }
 
@@ -150,49 +145,9 @@ func (m *Market) finishChange(b *book) {
 	dirtyBytes := int64(1+b.orderRows.countDirtyRows()+b.payableRows.countDirtyRows()+b.reports.rows.countDirtyRows()) * rowBytes
 	m.dirtyBytes += dirtyBytes - b.dirtyBytes
 	b.dirtyBytes = dirtyBytes
-	m.updateResidentBytes(b)
-}
-
-func (m *Market) updateResidentBytes(b *book) {
-	residentBytes := b.estimateBytes()
-	m.residentBytes += residentBytes - b.residentBytes
-	b.residentBytes = residentBytes
-}
-
-// Usage returns the present estimates, in constant time.
-func (m *Market) Usage() Usage {
-	return Usage{ResidentBytes: m.residentBytes, DirtyBytes: m.dirtyBytes, BookCount: len(m.residentBooks)}
-}
-
-// SetMemoryLimit replaces Config.MemoryLimitBytes.
-func (m *Market) SetMemoryLimit(limitBytes int64) { m.config.MemoryLimitBytes = limitBytes }
-
-// Trim examines a few books and, above the memory limit, evicts those that are small, have no payables
-// and were not used since the last durable checkpoint began.
-func (m *Market) Trim() {
-	for range min(trimBookCount, len(m.residentBooks)) {
-		if m.config.MemoryLimitBytes == 0 || m.residentBytes <= m.config.MemoryLimitBytes {
-			return
-		}
-		m.trimCursor = (m.trimCursor + 1) % len(m.residentBooks)
-		if b := m.residentBooks[m.trimCursor]; b.usedGeneration < m.checkpoint.durableGeneration && b.isEvictable() {
-			last := len(m.residentBooks) - 1
-			m.residentBooks[m.trimCursor] = m.residentBooks[last]
-			m.residentBooks = m.residentBooks[:last]
-			if b.id.Market() != 0 {
-				m.listRegionalBooks(b.id)[0].evictedPrices = b.computeBestPrices()
-			}
-			m.dropContents(b)
-		}
+	if grownBytes := m.updateResidentBytes(b); b.isCold {
+		m.residency.coldDirtyBytes += grownBytes
 	}
-}
-
-func (m *Market) dropContents(b *book) {
-	if b.bookContents != nil {
-		b.releaseVectors()
-	}
-	m.residentBytes -= b.residentBytes
-	b.bookContents, b.residentBytes = nil, 0
 }
 
 // SetSlots forgets the books outside slots. They must be unchanged since the last checkpoint, and no

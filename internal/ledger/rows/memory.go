@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"fmt"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -40,6 +41,16 @@ func (m *Memory) Set(key, value []byte) { m.addChange(key, append([]byte{}, valu
 
 // Delete implements Writer.
 func (m *Memory) Delete(key []byte) { m.addChange(key, nil) }
+
+// Patch implements Writer.
+func (m *Memory) Patch(key, patch []byte, merge Merge) {
+	stored, _ := m.Get(key, nil)
+	value, err := merge(nil, stored, patch)
+	if err != nil {
+		panic(fmt.Sprintf("rows: patch of key %x: %v", key, err))
+	}
+	m.addChange(key, value)
+}
 
 func (m *Memory) addChange(key, value []byte) {
 	if _, found := m.pending[string(key)]; found {

@@ -23,7 +23,13 @@ type Reader interface {
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	// Patch changes a row of which the caller holds only a part. It is Set with the result of merge for the value of key
+	// in the previous checkpoint. merge may run later on any goroutine, and is the same function in all calls.
+	Patch(key, patch []byte, merge Merge)
 }
+
+// Merge appends to buffer the new value of a row, which it derives from the stored value and from patch. It is a pure function.
+type Merge func(buffer, stored, patch []byte) ([]byte, error)
 
 // Table is the third byte of a key, after the slot. Each table belongs to one package.
 type Table byte

@@ -21,6 +21,8 @@ func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool 
 	if c.UsesBook() {
 		s.market.Read(c, &s.scratch.instantBookView)
 		result.Book = &s.scratch.instantBookView
+		// A leader that only serves reads applies few log entries, after which it would trim.
+		s.market.TrimAfterGrowth()
 	} else if !s.economy.TryRead(c, result) {
 		return false
 	}

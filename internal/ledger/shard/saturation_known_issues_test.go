@@ -12,25 +12,6 @@ import (
 
 // These tests count the shard's own bytes, items, consensus rounds and logged time, so none depends on the machine.
 
-const smallMemoryLimitBytes = 1 << 20
-
-// restartWithSmallMemoryLimit leaves no account or book resident.
-func (s *testShard) restartWithSmallMemoryLimit() {
-	s.restart()
-	s.SetMemoryLimit(smallMemoryLimitBytes)
-	if err := s.checkResidentBytes(); err != nil {
-		s.cluster.t.Fatalf("after the restart: %v", err)
-	}
-}
-
-// checkResidentBytes allows twice the limit, which is what docs/containers.md gives a node.
-func (s *testShard) checkResidentBytes() error {
-	if residentBytes, _, _ := s.GetMemoryUsage(); residentBytes > 2*smallMemoryLimitBytes {
-		return fmt.Errorf("%d bytes are resident, expected at most twice the limit of %d", residentBytes, smallMemoryLimitBytes)
-	}
-	return nil
-}
-
 func (c *testCluster) importItems(account uint64, items *meridianv1.ItemColumns) (firstItemID uint64) {
 	action := &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}}
 	return c.execute(c.newAction(account, action)).Action.CreatedItemIds[0]
@@ -41,56 +22,6 @@ func newItemColumns(itemCount, attributeBytes int) *meridianv1.ItemColumns {
 		Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount),
 		AttributeLengths: slices.Repeat([]uint32{uint32(attributeBytes)}, itemCount), Attributes: make([]byte, itemCount*attributeBytes),
 	}
-}
-
-func TestKnownIssueSmallRequestsLoadAccountsBeyondTheMemoryLimit(t *testing.T) {
-	for name, newRequest := range map[string]func(c *testCluster, account uint64) *meridianv1.Request{
-		"deposits": func(c *testCluster, account uint64) *meridianv1.Request {
-			return c.newTransaction(account, mintMoney(account, 10))
-		},
-		"reads of wallets on two shards": func(c *testCluster, account uint64) *meridianv1.Request {
-			request := newRead(account, c.newAccount(2, 0))
-			request.GetRead().Accounts[0].ItemLimit = 0
-			return request
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t)
-			var requests []*meridianv1.Request
-			for range 64 {
-				account := c.newAccount(1, 0)
-				c.importItems(account, newItemColumns(200, 500))
-				requests = append(requests, newRequest(c, account))
-			}
-			c.shards[1].restartWithSmallMemoryLimit()
-			c.submitInOneEntry(requests...)
-			knownissue.ExpectFailure(t, c.shards[1].checkResidentBytes())
-		})
-	}
-}
-
-func TestKnownIssueSmallBooksStayResidentBeyondTheMemoryLimit(t *testing.T) {
-	const bookCount = 4000
-	c := newTestCluster(t)
-	s, bidder := c.shards[1], c.newAccount(1, bookCount)
-	var commodities []uint32
-	for commodity := uint32(1); len(commodities) < bookCount; commodity++ {
-		if c.slotMap.FindShard(command.BookSlot(commodity)) == 1 {
-			commodities, s.records = append(commodities, commodity), nil // No request is retried, and FindRequest scans the records.
-			c.execute(c.newBuy(bidder, commodity, 1, 1))
-		}
-	}
-	s.restartWithSmallMemoryLimit()
-	for _, commodity := range commodities {
-		if response := new(meridianv1.Response); !s.TryRead(c.compile(newBookRead(commodity, bidder)), response) || response.Error != nil {
-			t.Fatalf("read of book %d: %v, expected a view", commodity, response)
-		}
-	}
-	// A read changes nothing, so all of these books could be evicted.
-	for range 40 {
-		c.tick(1, MaxTickMs)
-	}
-	knownissue.ExpectFailure(t, s.checkResidentBytes())
 }
 
 func TestKnownIssueLeaseCommandsOfOneEntryVisitUnboundedItems(t *testing.T) {

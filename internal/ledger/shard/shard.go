@@ -317,17 +317,3 @@ func (s *Shard) PendingCount() int { return s.fragments.byID.Len() }
 
 // HasUndecidedActions reports whether an action that this shard coordinates may still commit.
 func (s *Shard) HasUndecidedActions() bool { return s.fragments.attempts.Len() > 0 }
-
-// SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
-// take up to half of it, and the accounts get what the books leave.
-func (s *Shard) SetMemoryLimit(limitBytes int64) {
-	s.market.SetMemoryLimit(limitBytes / 2)
-	s.economy.SetMemoryLimit(limitBytes - min(s.market.Usage().ResidentBytes, limitBytes/2))
-}
-
-// GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
-// checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
-func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {
-	accounts, books := s.economy.Usage(), s.market.Usage()
-	return accounts.ResidentBytes + books.ResidentBytes, accounts.DirtyBytes + books.DirtyBytes, accounts.CheckpointBytes
-}

@@ -25,11 +25,17 @@ func (b memoryBudget) getGCPercent(liveBytes int64) int64 {
 	return min(max((b.heapGoalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
 }
 
+// getRuntimeLimit returns the runtime's memory limit for a live heap of liveBytes. It is a sixth above the heap goal.
+func (b memoryBudget) getRuntimeLimit(liveBytes int64) int64 {
+	return max(b.heapGoalBytes, liveBytes*(100+b.getGCPercent(liveBytes))/100) / 6 * 7
+}
+
 // configureCollector keeps the heap goal within the budget for the life of the process, unless the environment
 // variable GOGC is set.
 //
-// It does not use the runtime's memory limit. Near that limit the runtime returns free pages to the kernel in every
-// cycle, and the apply queues then fault them in again.
+// The runtime's memory limit is only a ceiling above that goal, for a live heap that grows faster than it is polled and for
+// fragmentation. Near that limit the runtime returns free pages to the kernel in every cycle, and the apply queues then
+// fault them in again.
 func (b memoryBudget) configureCollector() {
 	heap := hugepage.Enable(b.limitBytes)
 	if os.Getenv("GOGC") != "" {
@@ -47,13 +53,17 @@ func (b memoryBudget) configureCollector() {
 // adaptCollector follows the size of the live heap, and offers each heap goal to goals.
 func (b memoryBudget) adaptCollector(goals chan<- int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := int64(0); ; time.Sleep(heapPollInterval) {
+	for percent, ceilingBytes := int64(0), int64(0); ; time.Sleep(heapPollInterval) {
 		metrics.Read(samples)
 		liveBytes := int64(samples[0].Value.Uint64())
 		// SetGCPercent stops all goroutines.
 		if next := b.getGCPercent(liveBytes); next != percent {
 			percent = next
 			debug.SetGCPercent(int(percent))
+		}
+		if next := b.getRuntimeLimit(liveBytes); next != ceilingBytes && os.Getenv("GOMEMLIMIT") == "" {
+			ceilingBytes = next
+			debug.SetMemoryLimit(ceilingBytes)
 		}
 		if len(goals) == 0 {
 			goals <- liveBytes * (100 + percent) / 100

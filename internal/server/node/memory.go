@@ -5,6 +5,8 @@ const (
 	DefaultMemoryLimitBytes = 4 << 30
 	// MinMemoryLimitBytes is the least Config.MemoryLimitBytes.
 	MinMemoryLimitBytes = 128 << 20
+	// programBytes is the resident size of the program's code, and of the runtime apart from the heap.
+	programBytes = 64 << 20
 )
 
 // memoryBudget divides a node's memory limit. What it leaves is for log entries, requests in flight,
@@ -22,6 +24,6 @@ type memoryBudget struct {
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
 		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes * 5 / 64,
-		heapGoalBytes: limitBytes * 7 / 8, limitBytes: limitBytes, feedBytes: int(limitBytes / 4),
+		heapGoalBytes: min(limitBytes*7/8, max(limitBytes-programBytes, limitBytes*3/4)), limitBytes: limitBytes, feedBytes: int(limitBytes / 4),
 	}
 }

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -21,6 +25,8 @@ const (
 	changeHeaderBytes = 8
 	// deletionLength is the value length that marks a deletion.
 	deletionLength = 1<<32 - 1
+	// patchBit is set in the key length of a patch.
+	patchBit = 1 << 31
 	// Sorting or writing a change takes about as long as writing changeCostBytes of a value.
 	changeCostBytes = 128
 	slotKeyBits     = 16
@@ -37,6 +43,9 @@ type Batch struct {
 	chunks      [][]byte
 	changeCount int
 	sizeBytes   int64
+	// merge completes the patches, and merged is its scratch space.
+	merge  rows.Merge
+	merged []byte
 }
 
 // change locates one change in a Batch.
@@ -50,21 +59,27 @@ type change struct {
 func NewBatch() *Batch { return &Batch{} }
 
 // Set implements rows.Writer.
-func (b *Batch) Set(key, value []byte) { b.addChange(key, value, uint32(len(value))) }
+func (b *Batch) Set(key, value []byte) { b.addChange(key, value, 0, uint32(len(value))) }
 
 // Delete implements rows.Writer.
-func (b *Batch) Delete(key []byte) { b.addChange(key, nil, deletionLength) }
+func (b *Batch) Delete(key []byte) { b.addChange(key, nil, 0, deletionLength) }
+
+// Patch implements rows.Writer. Store.Commit reads and merges one row at a time, so the batch never holds the whole rows.
+func (b *Batch) Patch(key, patch []byte, merge rows.Merge) {
+	b.merge = merge
+	b.addChange(key, patch, patchBit, uint32(len(patch)))
+}
 
 // SizeBytes returns the memory that the changes take.
 func (b *Batch) SizeBytes() int64 { return b.sizeBytes }
 
-func (b *Batch) addChange(key, value []byte, valueLength uint32) {
+func (b *Batch) addChange(key, value []byte, keyFlags, valueLength uint32) {
 	size := changeHeaderBytes + len(key) + len(value)
 	if last := len(b.chunks) - 1; last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < size {
 		b.chunks = append(b.chunks, allocateChunk(size))
 	}
 	chunk := &b.chunks[len(b.chunks)-1]
-	*chunk = binary.LittleEndian.AppendUint32(*chunk, uint32(len(key)))
+	*chunk = binary.LittleEndian.AppendUint32(*chunk, keyFlags|uint32(len(key)))
 	*chunk = binary.LittleEndian.AppendUint32(*chunk, valueLength)
 	*chunk = append(append(*chunk, key...), value...)
 	b.changeCount++
@@ -80,7 +95,7 @@ func allocateChunk(minBytes int) []byte {
 
 func (b *Batch) decodeChange(location change) (key, value []byte, deleted bool) {
 	data := b.chunks[location.chunk][location.offset:]
-	keyLength, valueLength := binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
+	keyLength, valueLength := binary.LittleEndian.Uint32(data)&^patchBit, binary.LittleEndian.Uint32(data[4:])
 	data = data[changeHeaderBytes:]
 	if valueLength == deletionLength {
 		return data[:keyLength], nil, true
@@ -143,8 +158,9 @@ func (b *Batch) sortChanges(changes []change) (err error) {
 	return err
 }
 
-// writeChanges writes the changes in key order, which is unrelated to that of their memory. isSelected may be nil for all.
-func (b *Batch) writeChanges(writer *sstable.Writer, isSelected func(key []byte) bool) error {
+// writeChanges writes the changes in key order, which is unrelated to that of their memory. stored has the rows that
+// the patches change. isSelected may be nil for all.
+func (b *Batch) writeChanges(writer *sstable.Writer, stored *Store, isSelected func(key []byte) bool) error {
 	const prefetchDistance, prefetchBytes = 2, 512
 	changes, ends := partitionChanges(b.listChanges())
 	var start uint32
@@ -161,22 +177,43 @@ func (b *Batch) writeChanges(writer *sstable.Writer, isSelected func(key []byte)
 		later := changes[min(index+prefetchDistance, len(changes)-1)]
 		data := b.chunks[later.chunk][later.offset:]
 		cpucache.PrefetchSlice(data[:min(len(data), prefetchBytes)])
-		if err := b.writeChange(writer, location, isSelected); err != nil {
+		if err := b.writeChange(writer, stored, location, isSelected); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *Batch) writeChange(writer *sstable.Writer, location change, isSelected func(key []byte) bool) error {
+func (b *Batch) writeChange(writer *sstable.Writer, stored *Store, location change, isSelected func(key []byte) bool) error {
 	key, value, deleted := b.decodeChange(location)
 	if isSelected != nil && !isSelected(key) {
 		return nil
+	}
+	if binary.LittleEndian.Uint32(b.chunks[location.chunk][location.offset:])&patchBit != 0 {
+		if err := b.mergePatch(stored, key, value); err != nil {
+			return fmt.Errorf("patch of row %x: %w", key, err)
+		}
+		value = b.merged
 	}
 	if b.Throttle.AddBytes(changeCostBytes + len(value)); deleted {
 		return writer.Delete(key)
 	}
 	return writer.Set(key, value)
+}
+
+// mergePatch sets b.merged to the new value of key.
+func (b *Batch) mergePatch(stored *Store, key, patch []byte) error {
+	value, closer, err := stored.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
+	} else if err != nil {
+		return stored.options.classifyFileError(err)
+	}
+	b.Throttle.AddBytes(len(value))
+	if b.merged, err = b.merge(b.merged[:0], value, patch); err != nil {
+		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
+	}
+	return errors.Join(err, closer.Close())
 }
 
 // release empties the batch and returns its chunks to the pool.

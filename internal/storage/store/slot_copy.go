@@ -82,7 +82,7 @@ func (c *SlotCopy) addChanges(batch *Batch) {
 	path := c.store.options.FS.PathJoin(c.directory, fmt.Sprint("changes-", len(c.changeTables)))
 	c.changeTables = append(c.changeTables, path)
 	c.err = c.store.writeTable(path, func(writer *sstable.Writer) error {
-		return batch.writeChanges(writer, func(key []byte) bool { return c.slots.Contains(command.Slot(binary.BigEndian.Uint16(key))) })
+		return batch.writeChanges(writer, c.store, func(key []byte) bool { return c.slots.Contains(command.Slot(binary.BigEndian.Uint16(key))) })
 	})
 }
 

@@ -110,7 +110,7 @@ func (s *Store) Commit(batch *Batch) error {
 	}
 	return s.ingestTable(func(writer *sstable.Writer) error {
 		s.slotCopy.addChanges(batch)
-		return batch.writeChanges(writer, nil)
+		return batch.writeChanges(writer, s, nil)
 	})
 }
 

@@ -61,11 +61,14 @@ func appendRecord(buffer []byte, record *Record, encodedHigh uint64, flags byte)
 	return buffer
 }
 
-// readFields fills a zero record from what appendRecord wrote after flags and encodedHigh.
-func (r *Record) readFields(reader *codec.Reader, high uint64, flags byte) {
-	r.Key.High, r.Amount, r.Version = high, 1, 1
+// readNext fills a zero record from what appendRecord wrote, and returns the mark bit of its slot. It advances high from the
+// Key.High of the previous record.
+func (r *Record) readNext(reader *codec.Reader, high *uint64) (tag uint32) {
+	flags := reader.Byte()
+	*high += reader.Uint()
+	r.Key.High, r.Amount, r.Version = *high, 1, 1
 	if flags&hasLow != 0 {
-		r.Key.Low = high + uint64(reader.Int())
+		r.Key.Low = *high + uint64(reader.Int())
 	}
 	if flags&hasAmount != 0 {
 		r.Amount = int64(reader.Uint())
@@ -79,16 +82,22 @@ func (r *Record) readFields(reader *codec.Reader, high uint64, flags byte) {
 	if flags&hasAttributes != 0 {
 		r.Attributes = reader.Bytes()
 	}
+	return uint32(flags & isMarked)
+}
+
+// readHeader replaces the block with one without records, and returns the number of records that follow.
+func (b *block) readHeader(reader *codec.Reader) (recordCount int) {
+	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint()}
+	if recordCount = reader.Count(); recordCount > PageCapacity {
+		reader.Fail()
+		return 0
+	}
+	return recordCount
 }
 
 // readFrom fills an empty block with the one that appendTo wrote. The result does not alias the input.
 func (b *block) readFrom(store *Store, reader *codec.Reader) {
-	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint()}
-	recordCount := reader.Count()
-	if recordCount > PageCapacity {
-		reader.Fail()
-		return
-	}
+	recordCount := b.readHeader(reader)
 	if recordCount > 0 {
 		b.resize(store, recordCount)
 	}
@@ -96,10 +105,7 @@ func (b *block) readFrom(store *Store, reader *codec.Reader) {
 	slots, extensions, high := store.slots.Get(b.slots), store.decodedExtensions[:0], b.lower.High
 	for index := range slots {
 		var record Record
-		flags := reader.Byte()
-		high += reader.Uint()
-		record.readFields(reader, high, flags)
-		slots[index].tag = uint32(flags & isMarked)
+		slots[index].tag = record.readNext(reader, &high)
 		if length := slots[index].setFields(&record); length > 0 {
 			extensions = slots[index].appendExtension(extensions, &record, length)
 		}

@@ -69,6 +69,7 @@ type Store struct {
 	reader        rows.Reader
 	tracker       *Tracker
 	residentBytes int64
+	loadedBytes   int64
 	slots         slab.Allocator[Slot]
 	extensions    slab.Allocator[byte]
 	// pages lists, for each tree, the resident pages other than the last, in key order.
@@ -104,6 +105,9 @@ func (s *Store) evictBlock(evicted *block, overheadBytes int64) {
 
 // ResidentBytes returns the memory of the records of all trees.
 func (s *Store) ResidentBytes() int64 { return s.residentBytes }
+
+// CountLoadedBytes returns the stored size of all the pages that were loaded.
+func (s *Store) CountLoadedBytes() int64 { return s.loadedBytes }
 
 // BeginCheckpoint must be called together with that of the tracker.
 func (s *Store) BeginCheckpoint() { clear(s.deleted) }
@@ -149,7 +153,7 @@ func (s *Store) loadPage(prefix Prefix, key Key) *page {
 	s.reader.Scan(lower, upper, func(rowKey, value []byte) bool {
 		bound := rowKey[len(prefix):]
 		loaded.upper = Key{binary.BigEndian.Uint64(bound), binary.BigEndian.Uint64(bound[8:])}
-		err = loaded.decodePage(s, value)
+		err, s.loadedBytes = loaded.decodePage(s, value), s.loadedBytes+int64(len(value))
 		return false
 	})
 	if err == nil && key.isLess(loaded.lower) {

@@ -327,6 +327,9 @@ func (t Tree) PrefetchAddresses() {
 // Prefetch starts to load the last page into the CPU cache, with the room that the next records will take. Of a
 // large page it loads only what every search reads.
 func (t Tree) Prefetch() {
+	if t.IsUnloaded() {
+		return
+	}
 	slots := t.LastPage()
 	if len(slots) > maxPrefetchSlotCount {
 		prefetchRangeBounds(slots)

@@ -24,6 +24,12 @@ type Row[Memory any] interface {
 	AppendValue(buffer []byte, memory Memory) []byte
 }
 
+// PartialRow is a Row of which only a part may be resident.
+type PartialRow[Memory any] interface {
+	// AppendPatch is AppendValue if it returns a nil merge. Otherwise it appends the argument of rows.Writer.Patch.
+	AppendPatch(buffer []byte, memory Memory) (_ []byte, merge rows.Merge)
+}
+
 // Table holds rows that are so many that the garbage collector should not see a pointer to each.
 type Table[Memory any] interface {
 	// GetRow returns the row at address, and its State.
@@ -80,7 +86,7 @@ type Tracker[Memory any] struct {
 	writer       rows.Writer
 	key, value   []byte
 
-	dirtyBytes, checkpointBytes int64
+	dirtyBytes, checkpointBytes, addedBytes int64
 }
 
 // NewTracker returns a Tracker with no dirty row.
@@ -123,12 +129,21 @@ func (t *Tracker[Memory]) markModified(state *State, row Row[Memory], sizeBytes 
 	if state.isUnwritten {
 		t.writeRow(state, row)
 	}
+	if state.generation == 0 || state.generation+1 < t.generation {
+		t.addedBytes += sizeBytes
+	}
 	state.generation, state.isUnwritten = t.generation, true
 	t.dirtyBytes += sizeBytes
 }
 
 // AddDirtyBytes records that a modified row grew by deltaBytes, which may be negative.
-func (t *Tracker[Memory]) AddDirtyBytes(deltaBytes int64) { t.dirtyBytes += deltaBytes }
+func (t *Tracker[Memory]) AddDirtyBytes(deltaBytes int64) {
+	t.dirtyBytes += deltaBytes
+	t.addedBytes += deltaBytes
+}
+
+// CountAddedBytes returns the sum of all changes of DirtyBytes, without the rows that were also modified in the generation before.
+func (t *Tracker[Memory]) CountAddedBytes() int64 { return t.addedBytes }
 
 // DirtyBytes returns the memory of the rows modified since the last BeginCheckpoint.
 func (t *Tracker[Memory]) DirtyBytes() int64 { return t.dirtyBytes }
@@ -186,10 +201,18 @@ func (t *Tracker[Memory]) EndCheckpoint() {
 
 func (t *Tracker[Memory]) writeRow(state *State, row Row[Memory]) (valueBytes int) {
 	t.verifyRow(state, row)
-	t.key, t.value = row.AppendKey(t.key[:0]), row.AppendValue(t.value[:0], t.memory)
-	if len(t.value) == 0 {
-		t.writer.Delete(t.key)
+	var merge rows.Merge
+	if partial, isPartial := row.(PartialRow[Memory]); isPartial {
+		t.value, merge = partial.AppendPatch(t.value[:0], t.memory)
 	} else {
+		t.value = row.AppendValue(t.value[:0], t.memory)
+	}
+	switch t.key = row.AppendKey(t.key[:0]); {
+	case merge != nil:
+		t.writer.Patch(t.key, t.value, merge)
+	case len(t.value) == 0:
+		t.writer.Delete(t.key)
+	default:
 		t.writer.Set(t.key, t.value)
 	}
 	return len(t.value)

@@ -1,0 +1,27 @@
+package shard
+
+import "github.com/dovetailforge/meridian/internal/ledger/economy"
+
+// SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
+// take up to half of it, and the accounts get what the books leave.
+func (s *Shard) SetMemoryLimit(limitBytes int64) {
+	s.market.SetMemoryLimit(limitBytes / 2)
+	s.economy.SetMemoryLimit(limitBytes - min(s.market.Usage().ResidentBytes, limitBytes/2))
+}
+
+// GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
+// checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
+func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {
+	accounts, books := s.economy.Usage(), s.market.Usage()
+	return accounts.ResidentBytes + books.ResidentBytes, accounts.DirtyBytes + books.DirtyBytes, accounts.CheckpointBytes
+}
+
+// GetColdBytes returns the memory that only the next checkpoint keeps resident, and that of the checkpoint in progress. It
+// belongs to the books and the accounts without a lease that do not change in every interval between checkpoints.
+func (s *Shard) GetColdBytes() (dirtyBytes, checkpointBytes int64) {
+	accounts, books := s.economy.Usage(), s.market.Usage()
+	return accounts.ColdDirtyBytes + books.ColdDirtyBytes, accounts.ColdCheckpointBytes + books.ColdCheckpointBytes
+}
+
+// CountWideLoads returns the totals since Open.
+func (s *Shard) CountWideLoads() economy.WideLoads { return s.economy.CountWideLoads() }
