@@ -25,15 +25,11 @@ const (
 // getTotalWait is safe for concurrent use, and calls of update must not overlap.
 type earlyWriteThreshold struct{ totalWait atomic.Int64 }
 
-// getTotalWait returns 0 if no answer gets an early write.
+// getTotalWait returns 0 before the first update.
 func (t *earlyWriteThreshold) getTotalWait() time.Duration { return time.Duration(t.totalWait.Load()) }
 
-// update takes the rates of batches in the last elapsed time, as fractions of the node's limit.
-func (t *earlyWriteThreshold) update(elapsed time.Duration, requestFraction, responseFraction float64) {
-	if earlyWriteBatchFactor*requestFraction > 1 {
-		t.totalWait.Store(0)
-		return
-	}
+// update takes the rate of response batches in the last elapsed time, as a fraction of the node's limit.
+func (t *earlyWriteThreshold) update(elapsed time.Duration, responseFraction float64) {
 	factor := math.Exp2(min(1, float64(elapsed)/float64(totalWaitDoublingTime)))
 	if responseFraction < responseBatchFraction {
 		factor = 1 / factor

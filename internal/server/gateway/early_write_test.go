@@ -15,7 +15,8 @@ func TestEarlyWritesUseTheLimitOfBatches(t *testing.T) {
 		"large batches":              {3000, 200 * time.Millisecond, 70 * time.Millisecond, 140 * time.Millisecond},
 		"small batches":              {3000, 10 * time.Millisecond, minTotalWait, minTotalWait},
 		"stalled batches":            {3000, time.Minute, maxTotalWait, maxTotalWait},
-		"too many batches to afford": {4500, 200 * time.Millisecond, 0, 0},
+		"half of the limit":          {5000, 200 * time.Millisecond, 175 * time.Millisecond, 350 * time.Millisecond},
+		"too many batches to afford": {9500, 200 * time.Millisecond, maxTotalWait, maxTotalWait},
 	} {
 		rate, totals := messageRate{getLimit: func() float64 { return limit }}, &counters{}
 		for now := resumeInterval; now < 20*time.Second; now += resumeInterval {

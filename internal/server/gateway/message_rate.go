@@ -17,9 +17,7 @@ const (
 	maxRoutedNodeCount = 64
 	// Answers linger from lingerRequestFactor times that rate of requests. One busy node makes all clients send whole batches,
 	// and the other nodes would then write most answers singly.
-	lingerRequestFactor = 1.2
-	// Answers get early writes while earlyWriteBatchFactor times the rate of request batches is within the limit.
-	earlyWriteBatchFactor   = 2.25
+	lingerRequestFactor     = 1.2
 	requestRateTimeConstant = 200 * time.Millisecond
 	// burstAllowance is the excess that is tolerated, as time at the limit. A stall is followed by such a burst.
 	burstAllowance     = 100 * time.Millisecond
@@ -48,8 +46,8 @@ type messageRate struct {
 	// updateTime is when the counters had these values.
 	updateTime                                          time.Duration
 	requestCount, requestBatchCount, responseBatchCount int64
-	// requestsPerSecond and requestBatchesPerSecond are moving averages.
-	requestsPerSecond, requestBatchesPerSecond float64
+	// requestsPerSecond is a moving average.
+	requestsPerSecond float64
 	// excess is the number of batches above the limit. While it was not 0, the totals arrived.
 	excess, batchTotal, requestTotal float64
 }
@@ -69,8 +67,7 @@ func (r *messageRate) update(now time.Duration, counters *counters) {
 	r.addInterval(float64(batchCount), requests, seconds, limit)
 	weight := min(1, seconds/requestRateTimeConstant.Seconds())
 	r.requestsPerSecond += (requests/seconds - r.requestsPerSecond) * weight
-	r.requestBatchesPerSecond += (float64(requestBatchCount-r.requestBatchCount)/seconds - r.requestBatchesPerSecond) * weight
-	r.earlyWrite.update(now-r.updateTime, r.requestBatchesPerSecond/limit, float64(responseBatchCount-r.responseBatchCount)/seconds/limit)
+	r.earlyWrite.update(now-r.updateTime, float64(responseBatchCount-r.responseBatchCount)/seconds/limit)
 	r.shouldLinger.Store(r.isBusy.Load() || r.requestsPerSecond > lingerRequestFactor*limit)
 	r.updateTime, r.requestCount, r.requestBatchCount, r.responseBatchCount = now, requestCount, requestBatchCount, responseBatchCount
 	if r.isBusy.Load() {
