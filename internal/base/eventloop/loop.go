@@ -171,7 +171,7 @@ func (l *Loop) runCycles() {
 			runtime.Gosched() // The goroutines that afterReads woke may have no other processor.
 		case hasBacklog:
 			// Yielding would give the loop one cycle for each time slice of the others, so the backlog would never end.
-		case l.isSimulated || l.afterReads == nil && max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
+		case l.isSimulated || max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(nextWriteTime)
