@@ -41,6 +41,9 @@ type Options struct {
 	Runtime   platform.Runtime
 	// SegmentBytes is the size of a new segment file, rounded up to a multiple of BlockBytes.
 	SegmentBytes int64
+	// ReadAheadCount is the number of segments that Open reads on other goroutines, each into a buffer of its own, while it
+	// replays an earlier one. It is 0 in a simulation.
+	ReadAheadCount int
 	// Replay receives each stored record during Open, in order. record is valid only during the call.
 	// Open fails with the error that Replay returns.
 	Replay func(record []byte, location Location) error

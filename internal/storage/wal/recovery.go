@@ -44,13 +44,15 @@ func (l *Log) recover() error {
 		}
 	}
 	scanner := segmentScanner{salt: l.salt, visit: l.options.Replay, tail: tail{segment: l.segments.first}}
-	var data []byte
+	reader := newSegmentReader(l.segments, files, l.options.ReadAheadCount)
+	defer reader.waitForReads()
 	for number := l.segments.first; number <= l.segments.last; number++ {
-		if path := l.segments.getPath(number); number > scanner.tail.segment+minSpareCount {
+		var data []byte
+		if number > scanner.tail.segment+minSpareCount {
 			// Whole segments without a frame precede this one, so it is a spare unless it starts with a frame.
-			data, err = readFile(files, path, data, sectorBytes)
+			data, err = readFile(files, l.segments.getPath(number), nil, sectorBytes)
 		} else {
-			data, err = ReadDurableFile(files, path, data)
+			data, err = reader.readSegment(number)
 		}
 		if err != nil {
 			return err
@@ -59,6 +61,8 @@ func (l *Log) recover() error {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}
+	// Cached reads of a file must not run concurrently with direct writes.
+	reader.waitForReads()
 	if needed := scanner.tail.firstSegment; needed != 0 && needed < l.segments.first {
 		return fmt.Errorf("segment %d is missing: %w", needed, platform.ErrCorrupt)
 	}
