@@ -41,9 +41,8 @@ type Options struct {
 	Runtime   platform.Runtime
 	// SegmentBytes is the size of a new segment file, rounded up to a multiple of BlockBytes.
 	SegmentBytes int64
-	// ReadAheadCount is the number of segments that Open reads on other goroutines, each into a buffer of its own, while it
-	// replays an earlier one. It is 0 in a simulation.
-	ReadAheadCount int
+	// ReadsAhead makes Open read the next segment on another goroutine while it replays one. It is false in a simulation.
+	ReadsAhead bool
 	// Replay receives each stored record during Open, in order. record is valid only during the call.
 	// Open fails with the error that Replay returns.
 	Replay func(record []byte, location Location) error

@@ -44,8 +44,8 @@ func (l *Log) recover() error {
 		}
 	}
 	scanner := segmentScanner{salt: l.salt, visit: l.options.Replay, tail: tail{segment: l.segments.first}}
-	reader := newSegmentReader(l.segments, files, l.options.ReadAheadCount)
-	defer reader.waitForReads()
+	reader := segmentReader{segments: l.segments, files: files, readsAhead: l.options.ReadsAhead}
+	defer reader.finishReadAhead()
 	for number := l.segments.first; number <= l.segments.last; number++ {
 		var data []byte
 		if number > scanner.tail.segment+minSpareCount {
@@ -62,7 +62,7 @@ func (l *Log) recover() error {
 		}
 	}
 	// Cached reads of a file must not run concurrently with direct writes.
-	reader.waitForReads()
+	reader.finishReadAhead()
 	if needed := scanner.tail.firstSegment; needed != 0 && needed < l.segments.first {
 		return fmt.Errorf("segment %d is missing: %w", needed, platform.ErrCorrupt)
 	}

@@ -2,16 +2,19 @@ package wal
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// segmentReader reads whole segments for Open, in ascending order. The log is written past the page cache, so each read
-// reaches the disk, and one at a time would use a fraction of its bandwidth.
+// segmentReader reads whole segments for Open. The log is written past the page cache, so each read reaches the disk. Only one
+// is in progress at a time: more gain nothing, and delay the syncs of other nodes on that disk.
 type segmentReader struct {
-	segments *segmentPool
-	files    vfs.FS
-	// reads holds the read of a segment at the index number % len(reads).
-	reads []segmentRead
+	segments   *segmentPool
+	files      vfs.FS
+	readsAhead bool
+	// data is the last result of readSegment.
+	data []byte
+	// ahead is the read of the following segment, or nil.
+	ahead *segmentRead
 }
 
-// segmentRead is the last read into one buffer. Until done is closed, data and err belong to its goroutine.
+// segmentRead is a read on another goroutine, to which data and err belong until done is closed.
 type segmentRead struct {
 	number uint64
 	done   chan struct{}
@@ -19,44 +22,30 @@ type segmentRead struct {
 	err    error
 }
 
-func newSegmentReader(segments *segmentPool, files vfs.FS, readAheadCount int) *segmentReader {
-	return &segmentReader{segments: segments, files: files, reads: make([]segmentRead, readAheadCount+1)}
-}
-
 // readSegment returns the result of ReadDurableFile for a segment. The data is valid until the next call.
-func (r *segmentReader) readSegment(number uint64) ([]byte, error) {
-	count := uint64(len(r.reads))
-	for next := number; next < number+count && next <= r.segments.last; next++ {
-		read, path := &r.reads[next%count], r.segments.getPath(next)
-		if read.number == next {
-			continue
-		}
-		read.waitUntilDone()
-		read.number, read.done = next, make(chan struct{})
-		runRead := func() {
+func (r *segmentReader) readSegment(number uint64) (_ []byte, err error) {
+	var unused []byte
+	if read := r.finishReadAhead(); read != nil && read.number == number {
+		unused, r.data, err = r.data, read.data, read.err
+	} else {
+		r.data, err = ReadDurableFile(r.files, r.segments.getPath(number), r.data)
+	}
+	if r.readsAhead && number < r.segments.last {
+		read, path := &segmentRead{number: number + 1, done: make(chan struct{})}, r.segments.getPath(number+1)
+		r.ahead = read
+		go func() {
 			defer close(read.done)
-			read.data, read.err = ReadDurableFile(r.files, path, read.data)
-		}
-		if count == 1 {
-			runRead()
-		} else {
-			go runRead()
-		}
+			read.data, read.err = ReadDurableFile(r.files, path, unused)
+		}()
 	}
-	read := &r.reads[number%count]
-	read.waitUntilDone()
-	return read.data, read.err
+	return r.data, err
 }
 
-// waitForReads returns once no read is in progress.
-func (r *segmentReader) waitForReads() {
-	for index := range r.reads {
-		r.reads[index].waitUntilDone()
+// finishReadAhead waits for the read in progress and returns it, or nil if there is none.
+func (r *segmentReader) finishReadAhead() *segmentRead {
+	read := r.ahead
+	if r.ahead = nil; read != nil {
+		<-read.done
 	}
-}
-
-func (r *segmentRead) waitUntilDone() {
-	if r.done != nil {
-		<-r.done
-	}
+	return read
 }

@@ -37,8 +37,8 @@ func writeSystemLog(t testing.TB, segmentBytes int64, frameCount, recordBytes in
 }
 
 // replaySystemLog returns the locations, which include the checksums, of the replayed records.
-func replaySystemLog(options Options, readAheadCount int) (locations []Location, _ error) {
-	options.ReadAheadCount = readAheadCount
+func replaySystemLog(options Options, readsAhead bool) (locations []Location, _ error) {
+	options.ReadsAhead = readsAhead
 	options.Replay = func(_ []byte, location Location) error {
 		locations = append(locations, location)
 		return nil
@@ -52,19 +52,18 @@ func replaySystemLog(options Options, readAheadCount int) (locations []Location,
 
 func TestReadAheadChangesNoResultOfTheReplay(t *testing.T) {
 	options, expected := writeSystemLog(t, testSegmentBytes, 50, BlockBytes)
-	readAheadCounts := []int{0, 1, 3, 100}
-	for _, count := range readAheadCounts {
-		if locations, err := replaySystemLog(options, count); err != nil || !slices.Equal(locations, expected) {
-			t.Errorf("with ReadAheadCount %d, %d records were replayed with error %v, expected the %d written ones", count, len(locations), err, len(expected))
+	for _, readsAhead := range []bool{false, true} {
+		if locations, err := replaySystemLog(options, readsAhead); err != nil || !slices.Equal(locations, expected) {
+			t.Errorf("with ReadsAhead %v, %d records were replayed with error %v, expected the %d written ones", readsAhead, len(locations), err, len(expected))
 		}
 	}
 	damaged := expected[len(expected)/2]
 	if err := os.WriteFile((&segmentPool{options: options}).getPath(damaged.Segment), make([]byte, testSegmentBytes), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for _, count := range readAheadCounts {
-		if _, err := replaySystemLog(options, count); !errors.Is(err, platform.ErrCorrupt) {
-			t.Errorf("with ReadAheadCount %d and segment %d erased, the error is %v, expected ErrCorrupt", count, damaged.Segment, err)
+	for _, readsAhead := range []bool{false, true} {
+		if _, err := replaySystemLog(options, readsAhead); !errors.Is(err, platform.ErrCorrupt) {
+			t.Errorf("with ReadsAhead %v and segment %d erased, the error is %v, expected ErrCorrupt", readsAhead, damaged.Segment, err)
 		}
 	}
 }
@@ -73,11 +72,11 @@ func TestReadAheadChangesNoResultOfTheReplay(t *testing.T) {
 func BenchmarkOpen(b *testing.B) {
 	const frameCount, recordBytes = 4096, 256 << 10
 	options, _ := writeSystemLog(b, 16<<20, frameCount, recordBytes)
-	for _, count := range []int{0, 1, 3, 7} {
-		b.Run(fmt.Sprint("ReadAheadCount=", count), func(b *testing.B) {
+	for _, readsAhead := range []bool{false, true} {
+		b.Run(fmt.Sprint("ReadsAhead=", readsAhead), func(b *testing.B) {
 			b.SetBytes(frameCount * recordBytes)
 			for b.Loop() {
-				if _, err := replaySystemLog(options, count); err != nil {
+				if _, err := replaySystemLog(options, readsAhead); err != nil {
 					b.Fatal(err)
 				}
 			}
