@@ -29,6 +29,8 @@ type applier struct {
 	// held, isUrgent and isCatchingUp, which describes the entries that were last posted, belong to the loop.
 	held                   heldEntries
 	isUrgent, isCatchingUp bool
+	// hasInitialBacklog belongs to the loop. It is set from the start of a long replay until no entry is held.
+	hasInitialBacklog bool
 }
 
 // applyBatch is a run of committed entries.
@@ -131,7 +133,13 @@ func (a *applier) postToMachine(task func()) {
 	})
 }
 
+// setLeadership holds the start of a period behind a backlog. Posted entries cannot be taken back, and the replica may yet
+// transfer the leadership to one with a shorter replay.
 func (a *applier) setLeadership(leadership Leadership) {
+	if a.held.leadership != 0 || leadership != 0 && a.held.isBacklog() {
+		a.held.leadership = leadership
+		return
+	}
 	a.postToMachine(func() { a.machine.SetLeadership(leadership) })
 }
 
@@ -163,7 +171,10 @@ func (a *applier) applyBatch(batch *applyBatch) {
 		a.appliedIndex.Store(entry.Index)
 	}
 	a.appliedIndex.Store(batch.lastIndex)
-	a.backlogBytes.Add(-batch.totalBytes)
+	if a.backlogBytes.Add(-batch.totalBytes) > 0 && batch.totalBytes >= batchBytes {
+		// The pass posts the next batch, which would otherwise wait for a tick.
+		a.group.host.inbox.addTask(func() {})
+	}
 }
 
 // dispatchEntries gives committed, durable entries to the apply queue, and applies configuration changes at
@@ -193,7 +204,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	batch.lastIndex = g.dispatched.index
 	batch.totalBytes += addedBytes
 	a.held.totalBytes += addedBytes
-	g.checkpoints.remainingBytes -= addedBytes
+	g.checkpoints.dispatchedBytes += addedBytes
 	a.backlogBytes.Add(addedBytes)
 	g.postHeldEntriesIfUrgent()
 	g.startPeriodIfDue()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -19,26 +18,20 @@ const slackSegmentCount = 2
 // lack without saving a checkpoint once it has them.
 const maxFollowerLagEntryCount = 1024
 
-// checkpointState schedules a group's checkpoints. Both limits are drawn at random for each checkpoint, so
-// that groups with equal load do not save at the same time.
+// checkpointState schedules a group's checkpoints: see checkpoint_schedule.go.
 type checkpointState struct {
 	// isBusy is set while the machine saves or exports.
 	isBusy      bool
 	isRequested bool
 	lastTime    time.Duration
-	dueTime     time.Duration
-	// remainingBytes is the size of the entries still to be dispatched before the next checkpoint is due.
-	remainingBytes int64
-	// catchUpIndex is the last entry of a replay or of a follower's backlog. dueTime does not bound the age of
+	// dispatchedBytes is the size of the entries that were dispatched since lastTime.
+	dispatchedBytes int64
+	// catchUpIndex is the last entry of a replay or of a follower's backlog. The schedule does not bound the age of
 	// those entries, so a checkpoint is due as soon as they are applied.
 	catchUpIndex uint64
 }
 
-func (c *checkpointState) reset(h *Host) {
-	interval, logBytes := h.tuning.CheckpointInterval, h.tuning.CheckpointLogBytes
-	c.lastTime, c.dueTime = h.now, h.now+h.drawDuration(interval/2, interval*3/2)
-	c.remainingBytes = logBytes*3/4 + int64(h.runtime.Random()%uint64(logBytes/2+1))
-}
+func (c *checkpointState) reset(h *Host) { c.lastTime, c.dispatchedBytes = h.now, 0 }
 
 // observeLeaderCommit notes the commit index of a leader's append.
 func (g *group) observeLeaderCommit(commitIndex uint64) {
@@ -91,45 +84,6 @@ func (g *group) finishMachineWork() {
 func (g *group) noteCheckpoint(checkpoint Checkpoint) {
 	if checkpoint.Index > g.initial.index {
 		g.checkpointIndex, g.checkpointMetadata, g.origin, g.genesis = checkpoint.Index, checkpoint.Metadata, originCheckpoint, nil
-	}
-}
-
-// scheduleCheckpoints starts the checkpoints that are due, oldest first, a few at a time. A group that
-// keeps the log at half its maximum size is due too, however idle it is. A checkpoint that is due only by time
-// waits, for up to half an interval, until three quarters of the mean spacing have passed since the node's last one.
-func (h *Host) scheduleCheckpoints() {
-	var due []*group
-	var earliest *group
-	var lastStartTime time.Duration
-	busyCount, stats, interval := 0, h.log.Stats(), h.tuning.CheckpointInterval
-	pinningSegment := stats.LastSegment - min(stats.LastSegment, uint64(h.tuning.MaxLogBytes/2/h.tuning.SegmentBytes))
-	for _, g := range h.groups {
-		g.startRequestedCheckpoint()
-		if lastStartTime = max(lastStartTime, g.checkpoints.lastTime); g.checkpoints.isBusy {
-			busyCount++
-		}
-		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
-		if pinsLog && g.phase == phaseFailed {
-			g.releaseSkippedEntries()
-		}
-		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
-			continue
-		}
-		if pinsLog || g.needsCatchUpCheckpoint() || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime+interval/2 {
-			due = append(due, g)
-		} else if h.now >= g.checkpoints.dueTime && (earliest == nil || g.checkpoints.dueTime < earliest.checkpoints.dueTime) {
-			earliest = g
-		}
-	}
-	if earliest != nil && len(due) == 0 && h.now-lastStartTime >= interval*3/4/time.Duration(len(h.groups)) {
-		due = append(due, earliest)
-	}
-	slices.SortStableFunc(due, func(first, second *group) int {
-		return cmp.Compare(first.checkpoints.lastTime, second.checkpoints.lastTime)
-	})
-	startCount := max(2, len(h.groups)/4) - busyCount
-	for _, g := range due[:max(0, min(startCount, len(due)))] {
-		g.saveCheckpoint(g.finishMachineWork)
 	}
 }
 

@@ -150,6 +150,14 @@ func (l *entryLog) countSlotsBefore(segment uint64) int {
 	return sort.Search(len(l.slots), func(index int) bool { return l.slots[index].location.Segment >= segment })
 }
 
+// countBytes returns the size of the retained entries after afterIndex, up to lastIndex.
+func (l *entryLog) countBytes(afterIndex, lastIndex uint64) (totalBytes int64) {
+	for index := max(afterIndex, l.base.index) + 1; index <= min(lastIndex, l.getLastIndex()); index++ {
+		totalBytes += int64(l.getSlot(index).dataBytes + entryOverheadBytes)
+	}
+	return totalBytes
+}
+
 // noteFailedRead notes that one of the entries at locations, which are in order and not empty, is unreadable.
 func (l *entryLog) noteFailedRead(locations []wal.Location) {
 	l.firstIntactSegment = max(l.firstIntactSegment, locations[len(locations)-1].Segment+1)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		leadership       Leadership
 		maxApplyingCount int
 		isCollecting     bool
+		isInitial        bool
 		expectedCount    int
 	}{
 		{name: "new entries", age: followerDelay / 2, heldBytes: 100, expectedCount: 0},
@@ -31,16 +33,21 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		{name: "long collection", age: maxYieldTime, heldBytes: 100, isCollecting: true, expectedCount: followerCount},
 		{name: "backlogs after an outage", age: time.Minute, heldBytes: batchBytes, expectedCount: 4},
 		{name: "backlogs on a node that leads", heldBytes: batchBytes, isLeading: true, expectedCount: followerCount},
+		{name: "replays on a node that leads nothing", heldBytes: batchBytes, isInitial: true, expectedCount: 4},
+		{name: "replays on a node that leads", heldBytes: batchBytes, isInitial: true, isLeading: true, expectedCount: 2},
+		{name: "replays that would soon refuse entries", heldBytes: 15 * batchBytes, isInitial: true, isLeading: true, expectedCount: followerCount},
 		{name: "backlogs while a leader replays", heldBytes: batchBytes, isLeading: true, leadership: 1, expectedCount: 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			// The queue never runs, so a follower that has started stays busy.
 			queue := environment.New(1).AddNode(1).Start().NewQueue("apply")
-			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4, MaxApplyingCount: test.maxApplyingCount, IsCollecting: func() bool { return test.isCollecting }}}
+			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4, CheckpointLogBytes: 8 * batchBytes, MaxApplyingCount: test.maxApplyingCount, IsCollecting: func() bool { return test.isCollecting }}}
 			for range followerCount {
 				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{totalBytes: test.heldBytes}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)
-				h.groups = append(h.groups, &group{lifecycle: lifecycle{phase: phaseRunning}, applier: a})
+				a.hasInitialBacklog = test.isInitial
+				a.group = &group{host: h, logger: slog.New(slog.DiscardHandler), lifecycle: lifecycle{phase: phaseRunning}, applier: a}
+				h.groups = append(h.groups, a.group)
 			}
 			if test.isLeading {
 				h.groups = append(h.groups, &group{lifecycle: lifecycle{phase: phaseRunning}, applier: &applier{}, role: raft.StateLeader, leading: leaderState{leadership: test.leadership}})
@@ -56,6 +63,19 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 				t.Fatalf("%d followers started, expected %d", startedCount, test.expectedCount)
 			}
 		})
+	}
+}
+
+func TestShortestReplayStartsFirst(t *testing.T) {
+	queue := environment.New(1).AddNode(1).Start().NewQueue("apply")
+	h := &Host{tuning: Tuning{CatchUpCount: 1}}
+	for _, heldBytes := range []int64{3 * batchBytes, batchBytes, 2 * batchBytes} {
+		a := &applier{queue: queue, hasInitialBacklog: true, held: heldEntries{batches: []*applyBatch{{totalBytes: heldBytes}}, totalBytes: heldBytes}}
+		a.backlogBytes.Store(heldBytes)
+		h.groups = append(h.groups, &group{host: h, lifecycle: lifecycle{phase: phaseRunning}, applier: a})
+	}
+	if heldBytes := h.findDueFollower().held.totalBytes; heldBytes != batchBytes {
+		t.Fatalf("the replay of %d bytes starts first, expected that of %d", heldBytes, batchBytes)
 	}
 }
 

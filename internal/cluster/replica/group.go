@@ -260,5 +260,5 @@ func (g *group) acceptsEntries() bool {
 	if g.hasNeverHadState() {
 		return false
 	}
-	return !g.host.disk.isFull && g.phase != phaseDeferred && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
+	return !g.host.disk.isFull && g.phase != phaseDeferred && g.getApplyBacklogBytes() < g.host.tuning.getMaxBacklogBytes() && !g.hasCompleteSnapshot()
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
 	applyStallTimeout = 3 * time.Second
-	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished. One that has
-	// over maxFollowerLagEntryCount entries left does not wait.
+	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished. One that is
+	// over maxFollowerLagEntryCount entries behind a follower does not wait.
 	replayTimeout = time.Second
 )
 
@@ -167,25 +167,27 @@ func (g *group) transferIfStalled(elapsed time.Duration) {
 // isReplaying reports whether the replica leads, but serves nothing because its machine has not reached the barrier.
 func (g *group) isReplaying() bool { return g.getAppliedIndex() < uint64(g.leading.leadership) }
 
-// transferIfReplaying gives the leadership to a voter that has applied the barrier, and so can serve at once.
-// An election compares only logs, so its winner may be the replica with the oldest checkpoint.
+// transferIfReplaying gives the leadership to the voter that has applied the most, if that has applied the barrier or is
+// far ahead. An election compares only logs, so its winner may be the replica with the oldest checkpoint.
 func (g *group) transferIfReplaying(elapsed time.Duration) {
 	l := &g.leading
-	var target ID
+	var target *member
+	getProgress := func(m *member) uint64 { return min(m.appliedIndex, uint64(l.leadership)) }
 	if g.isReplaying() && !l.isTransferring {
 		for _, m := range g.members {
-			if m.isActive() && !m.isDamaged() && m.appliedIndex >= uint64(l.leadership) && g.configuration.hasVoter(m.id) &&
-				g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
-				target = m.id
+			if m.id != g.replica && m.isActive() && !m.isDamaged() && g.configuration.hasVoter(m.id) &&
+				(target == nil || cmp.Or(cmp.Compare(getProgress(m), getProgress(target)), cmp.Compare(g.getRank(m.id), g.getRank(target.id))) >= 0) {
+				target = m
 			}
 		}
 	}
-	if target == 0 {
+	isFarAhead := target != nil && getProgress(target) > g.getAppliedIndex()+maxFollowerLagEntryCount
+	if !isFarAhead && (target == nil || getProgress(target) < uint64(l.leadership)) {
 		l.replayAge = 0
-	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout || uint64(l.leadership) > g.getAppliedIndex()+maxFollowerLagEntryCount {
+	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout || isFarAhead {
 		g.logger.Warn("leader is still replaying its log", "applied_index", g.getAppliedIndex(), "commit_index", g.hardState.commit)
 		l.replayAge = 0
-		g.startTransfer(target)
+		g.startTransfer(target.id)
 	}
 }
 

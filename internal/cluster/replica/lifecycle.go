@@ -106,6 +106,7 @@ func (g *group) resumeFromCheckpoint(checkpoint Checkpoint) error {
 		g.write(func([]wal.Location) {}, encodeDescriptor(g.id, g.descriptor))
 	}
 	g.applier.appliedIndex.Store(last.index)
+	g.applier.hasInitialBacklog = g.log.countBytes(last.index, g.hardState.commit) >= batchBytes
 	g.startRaft(last, members)
 	return nil
 }

@@ -219,15 +219,17 @@ func TestRestartedReplicasKeepEntriesForTheirReader(t *testing.T) {
 		}
 		retainEntries()
 		c.writeAndCheckpoint(earlierValueCount)
-		afterIndex := retainEntries()
+		afterIndex, earlierCount := retainEntries(), len(c.acknowledged)
 		for range 2 {
 			c.cutPower(c.nodes...)
 			c.startNodes(c.nodes...)
 			c.writeAndCheckpoint(valueCount)
 		}
+		// writeValues repeats a write that the fence of a recovering replica interrupts, and both may commit.
+		expectedCount := len(c.acknowledged) - earlierCount
 		for _, n := range c.nodes {
-			if entryCount, err := c.readEntries(n, afterIndex); err != nil || entryCount != 2*valueCount {
-				t.Fatalf("node %d has %d entries with error %v, expected %d", n.ID(), entryCount, err, 2*valueCount)
+			if entryCount, err := c.readEntries(n, afterIndex); err != nil || entryCount != expectedCount || entryCount < 2*valueCount {
+				t.Fatalf("node %d has %d entries with error %v, expected %d", n.ID(), entryCount, err, expectedCount)
 			}
 		}
 		c.RunFor(logReaderTimeout)

@@ -101,6 +101,7 @@ func (h *Host) replayLog() (state *replayState, err error) {
 		Directory:    h.directories.getLogPath(),
 		Runtime:      h.runtime,
 		SegmentBytes: h.tuning.SegmentBytes,
+		ReadsAhead:   h.tuning.ReadsLogAhead,
 		Replay:       state.applyRecord,
 		OnDurable: func(sequence uint64, locations []wal.Location) {
 			if h.options.Positions != nil {

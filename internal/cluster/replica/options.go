@@ -63,21 +63,23 @@ type Tuning struct {
 	// MinElectionTimeout and MaxElectionTimeout bound the election timeout, which follows the longest
 	// recent gap between the leader's messages. The defaults are 275 ms and 750 ms.
 	MinElectionTimeout, MaxElectionTimeout time.Duration
-	// CheckpointInterval is the mean time between the checkpoints of a group that applies entries. The
+	// CheckpointInterval is the time between the checkpoints of a replica that applies entries. The
 	// default is 30 s.
 	CheckpointInterval time.Duration
-	// CheckpointLogBytes is the mean size of the entries after which a group saves a checkpoint sooner.
+	// CheckpointLogBytes is the typical size of the entries after which a replica saves a checkpoint sooner: see getCheckpointPeriod.
 	// The default is 128 MiB.
 	CheckpointLogBytes int64
 	// SegmentBytes is the size of a write-ahead log file. The default is 16 MiB.
 	SegmentBytes int64
+	// ReadsLogAhead is wal.Options.ReadsAhead.
+	ReadsLogAhead bool
 	// MaxLogBytes is the size of the write-ahead log above which entries are no longer kept for a
 	// follower that lags, so that it needs a snapshot. The default is 4 GiB.
 	MaxLogBytes int64
 	// EntryCacheBytes bounds the durable entries that each group keeps in memory. The default is 16 MiB.
 	EntryCacheBytes int64
 	// CatchUpCount is the number of followers that work off a backlog at a time, on a node that leads no
-	// shard. It should be half the cores. The default is 2.
+	// shard. It should be half the cores. Half as many replay their logs beside a leader. The default is 2.
 	CatchUpCount int
 	// MaxApplyingCount is the number of followers that apply entries at a time, and none starts while IsCollecting reports a
 	// garbage collection. Both hold back an entry for at most 250 ms. By default neither applies.

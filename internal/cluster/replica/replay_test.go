@@ -100,3 +100,40 @@ func TestLeaderWithALongReplayTransfersAtOnce(t *testing.T) {
 		t.Errorf("a replica serves after %v, expected at most %v", stall, replayTimeout/2)
 	}
 }
+
+// Node 1 is the preferred leader and has no checkpoint. Node 3 has a recent one, but a replay too.
+func TestReplicaWithTheNewestCheckpointLeadsAfterARestart(t *testing.T) {
+	const applyDelay, oldCount, newCount, valueBytes = 200 * time.Millisecond, 3 * maxFollowerLagEntryCount, 1024, 4096
+	c := newLongLogCluster(t)
+	// A larger step would make a follower save a checkpoint for its catch-up.
+	for range oldCount / 512 {
+		c.writeValuesAtOnce(512, valueBytes)
+	}
+	c.nodes[2].machines[testGroup].group.RequestCheckpoint()
+	c.RunFor(time.Second)
+	for range newCount / 512 {
+		c.writeValuesAtOnce(512, valueBytes)
+	}
+	c.waitUntilReplicated(c.nodes...)
+	for _, n := range c.nodes {
+		n.Kill()
+		n.applyDelay = applyDelay
+	}
+	c.startNodes(c.nodes...)
+	for _, n := range c.nodes {
+		n.host.SetPlacement(testGroup, []platform.NodeID{1, 2, 3})
+	}
+	c.waitUntil("node 1 is elected", func() bool { return c.nodes[0].getStatus().State == StateLeader })
+	c.waitUntil("node 3 is elected", func() bool { return c.nodes[2].getStatus().State == StateLeader })
+	if valueCount := len(c.nodes[2].machines[testGroup].getValues()); valueCount == len(c.acknowledged) {
+		t.Errorf("node 3 was elected with all %d values, expected that during its replay", valueCount)
+	}
+	if held := c.nodes[0].host.groupsByID[testGroup].applier.held; !held.isBacklog() {
+		t.Errorf("node 1 holds %d bytes after its transfer, expected that it replays as a follower", held.totalBytes)
+	}
+	if leader := c.waitForLeader(c.nodes...); leader.ID() != 3 {
+		t.Errorf("node %d serves first, expected node 3", leader.ID())
+	}
+	c.writeValues(1)
+	c.waitUntilReplicated(c.nodes...)
+}

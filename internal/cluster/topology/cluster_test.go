@@ -47,7 +47,7 @@ type testNode struct {
 }
 
 type traffic struct {
-	frameCounts, byteCounts [platform.ServiceTopology + 1]int
+	frameCounts, byteCounts [platform.ServiceHealth + 1]int
 	destinations            map[platform.NodeID]bool
 	maxFrameBytes           int
 }

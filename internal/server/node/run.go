@@ -299,6 +299,7 @@ func (p *process) openCore() (err error) {
 		OnTopologyChange: p.handleTopologyChanges, MeasureUsage: p.measureUsage, AcceptsClockSteps: p.config.AcceptsClockSteps, Release: p.config.Release,
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}
+	options.ReplicaTuning.ReadsLogAhead = true
 	options.Shards.BuildID = digest.ComputeBuildID()
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy
