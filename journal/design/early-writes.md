@@ -18,7 +18,7 @@ Cells are writes for each batch; p50; p99 in ms.
 | A write once the answers have together waited 16 ms; 64 ms | 1.9; 24.4; 63 | 2.2; 25.9; 63 |
 | **The same, and no later than the second policy** | 2.0; 24.4; 63 | 2.4; 25.9; 62 |
 
-So the same packets save 2 ms of the median. The threshold rises and falls until the node writes nine tenths of its limit of batches. A node whose requests alone take over 44% of that limit makes no early write, as before:
+So the same packets save 2 ms of the median. The threshold rises and falls until the node writes nine tenths of its limit of batches. A node whose requests alone took over 44% of that limit made no early write, until [that step was removed](self-imposed-waits.md):
 on one machine the model gained 1 ms there for a third more writes, and CPU is what that machine lacks.
 
 ## Measured
