@@ -75,13 +75,14 @@ func (a *simulatedArchive) ReadObject(name string, offset, length int64, output 
 	return err
 }
 
-// isInjectedFault reports whether each error that err joins is errArchiveFault, or a full disk.
-func isInjectedFault(err error) bool {
+// isInjectedFault reports whether each error that err joins is errArchiveFault, a full disk, or a failed sync that was injected on n.
+func isInjectedFault(err error, n *node) bool {
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined && strings.Contains(err.Error(), "\n") {
-		return !slices.ContainsFunc(joined.Unwrap(), func(cause error) bool { return !isInjectedFault(cause) })
+		return !slices.ContainsFunc(joined.Unwrap(), func(cause error) bool { return !isInjectedFault(cause, n) })
 	}
 	// The error of a read has only the text of its cause.
-	return err == nil || strings.Contains(err.Error(), errArchiveFault.Error()) || errors.Is(err, syscall.ENOSPC)
+	return err == nil || strings.Contains(err.Error(), errArchiveFault.Error()) || errors.Is(err, syscall.ENOSPC) ||
+		n.hasFailedSync && errors.Is(err, syscall.EIO)
 }
 
 // start returns the history.Archive of the present process of n, and advances it. It returns nil if a is nil.
@@ -107,7 +108,7 @@ func (a *simulatedArchive) start(n *node) *history.Archive {
 	var advance func()
 	advance = func() {
 		hasAdvanced, err := archive.Advance()
-		if !isInjectedFault(err) && process.IsAlive() && !n.hasCorruptFile {
+		if !isInjectedFault(err, n) && process.IsAlive() && !n.hasCorruptFile {
 			l.fail("archive of node %d: %v", n.ID(), err)
 		}
 		maxDelay := 100 * time.Millisecond
