@@ -90,14 +90,17 @@ func TestCorrections(t *testing.T) {
 		"the check refuses each wrong plan":                    checkWrongPlansAreRefused,
 	} {
 		index += 10
-		t.Run(name, func(t *testing.T) {
-			c := &testCase{testWorld: &testWorld{t, world.cluster, world.operator}, ore: index, ship: index + 1, blueprint: index + 2}
-			c.first, c.second, c.third = uint64(index), uint64(index+1), uint64(index+2)
-			c.selection = Selection{StartTimestamp: c.mintFunds(10_000, c.first, c.second, c.third), Reasons: []uint32{faultyReason + index}, CraftKinds: []string{"craft", "vendor"}}
-			run(c)
-		})
+		t.Run(name, func(t *testing.T) { run(newTestCase(t, world, index)) })
 	}
 	world.auditSupply()
+}
+
+// newTestCase uses the three accounts and item types from index on.
+func newTestCase(t *testing.T, world *testWorld, index uint32) *testCase {
+	c := &testCase{testWorld: &testWorld{t, world.cluster, world.operator}, ore: index, ship: index + 1, blueprint: index + 2}
+	c.first, c.second, c.third = uint64(index), uint64(index+1), uint64(index+2)
+	c.selection = Selection{StartTimestamp: c.mintFunds(10_000, c.first, c.second, c.third), Reasons: []uint32{faultyReason + index}, CraftKinds: []string{"craft", "vendor"}}
+	return c
 }
 
 func (c *testCase) mintFaultyOre(account uint64, quantity int64) uint64 {
