@@ -70,8 +70,8 @@ type Command struct {
 	Barrier Barrier
 	// IsWithSession and IsWithoutSession are those of a meridianv1.ResolveRequest.
 	IsWithSession, IsWithoutSession bool
-	// HasMoveLimit lets a shard refuse the transaction for the size of the items that it moves or burns. No command before
-	// EntryVersion4 has it, and Fingerprint omits it.
+	// HasMoveLimit lets a shard refuse a transaction for the size of the items that it moves or burns and, from EntryVersion8 on,
+	// any command for its work. No command before EntryVersion4 has it, and Fingerprint omits it.
 	HasMoveLimit bool
 	// Slot routes the command: the slot of Actor, or of the book if there is no actor, or a query's slot.
 	Slot   Slot

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // The tables. The first two are in the slots that they describe, the others in rows.ShardSlot.
@@ -81,6 +82,7 @@ type Economy struct {
 	supply       supplyCounters
 	held         heldRows
 
+	meter        work.Meter
 	evaluator    evaluator
 	committer    committer
 	prefetchLegs []prefetchLeg

@@ -5,6 +5,8 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // checkFences checks the session of a checkout and every local lease that the command names.
@@ -107,6 +109,9 @@ func (v *evaluator) checkHandoff(leased account) *meridianv1.Error {
 // collectLeaseItems sets plan.leaseItemIDs to the named items and their contents, each once. Only
 // deposits can be pending, and they add no item to an existing container.
 func (v *evaluator) collectLeaseItems(leased account) *meridianv1.Error {
+	if err := v.economy.chargeWork(len(v.command.IDs) * work.LeasedItem); err != nil {
+		return err
+	}
 	v.rootItemIDs = append(truncate(v.rootItemIDs), v.command.IDs...)
 	slices.Sort(v.rootItemIDs)
 	roots, itemIDs := slices.Compact(v.rootItemIDs), v.plan.leaseItemIDs
@@ -119,16 +124,44 @@ func (v *evaluator) collectLeaseItems(leased account) *meridianv1.Error {
 		return nil
 	}
 	itemIDs = append(itemIDs, roots...)
-	for position := 0; position < len(itemIDs) && len(itemIDs) <= command.MaxLeaseItemCount; position++ {
+	var link paged.Cursor
+	meter := &v.economy.meter
+	for position := 0; position < len(itemIDs) && len(itemIDs) <= command.MaxLeaseItemCount && !meter.IsExceeded(); position++ {
+		if leased.hasLinks {
+			// Most items contain nothing, and their keys fall between the same two links.
+			if position == 0 {
+				link, _ = leased.getIndex().Seek(paged.Key{High: itemIDs[position]})
+			}
+			var slot *paged.Slot
+			if link, slot = link.SeekNear(paged.Key{High: itemIDs[position]}); slot != nil && slot.Key.High != itemIDs[position] {
+				continue
+			}
+		}
 		leased.visitChildren(itemIDs[position], func(itemID uint64) bool {
 			if _, isRoot := slices.BinarySearch(roots, itemID); !isRoot {
 				itemIDs = append(itemIDs, itemID)
+				meter.Charge(work.LeasedItem)
 			}
-			return len(itemIDs) <= command.MaxLeaseItemCount
+			return len(itemIDs) <= command.MaxLeaseItemCount && !meter.IsExceeded()
 		})
 	}
 	v.plan.leaseItemIDs = itemIDs
-	return nil
+	return v.economy.chargeWork(0)
+}
+
+// visitItems calls visit with the position of each of itemIDs, which the account has. visit must not add or remove an item.
+func (a account) visitItems(itemIDs []uint64, visit func(paged.Cursor)) {
+	if len(itemIDs) == 0 {
+		return
+	}
+	cursor := a.mustFindItem(itemIDs[0])
+	for _, itemID := range itemIDs {
+		var slot *paged.Slot
+		if cursor, slot = cursor.SeekNear(paged.Key{High: itemID}); slot == nil || slot.Key.High != itemID {
+			panicInvariant("account %d: item %d is missing", a.id, itemID)
+		}
+		visit(cursor)
+	}
 }
 
 func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
@@ -141,11 +174,14 @@ func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
 		itemCount = leased.itemCount
 	case c.Type == command.TypeExtendLease && itemCount <= command.MaxLeaseItemCount:
 		itemCount = uint64(leased.coveredItemCount)
-		for _, itemID := range v.plan.leaseItemIDs {
-			if !leased.isCovered(leased.mustFindItem(itemID)) {
+		if itemCount+uint64(len(v.plan.leaseItemIDs)) <= command.MaxLeaseItemCount {
+			return nil
+		}
+		leased.visitItems(v.plan.leaseItemIDs, func(cursor paged.Cursor) {
+			if !leased.isCovered(cursor) {
 				itemCount++
 			}
-		}
+		})
 	}
 	if itemCount > command.MaxLeaseItemCount {
 		return newAccountError(meridianv1.Code_CODE_CAPACITY_EXCEEDED, leased.id,
@@ -181,9 +217,7 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 	default:
 		panicInvariant("command type %d does not change a lease", c.Type)
 	}
-	for _, itemID := range m.plan.leaseItemIDs {
-		leased.setCovered(leased.mustFindItem(itemID), c.Type != command.TypeReturn)
-	}
+	leased.visitItems(m.plan.leaseItemIDs, func(cursor paged.Cursor) { leased.setCovered(cursor, c.Type != command.TypeReturn) })
 	if m.economy.entryVersion >= command.EntryVersion4 {
 		leased.modify()
 		leased.leaseChangeCount++

@@ -6,9 +6,11 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
-// LargeMoveMessage starts the message of the CODE_OVERLOADED with which EvaluateWithinLimit refuses a command.
+// LargeMoveMessage starts the message of the CODE_OVERLOADED for a command that exceeds the limit of EvaluateWithinLimit or of a
+// work.Meter. The gateway answers it with a reservation, so no client sees it.
 const LargeMoveMessage = "the items that the transaction moves or burns exceed the free part of the budget for large moves"
 
 const (
@@ -41,10 +43,22 @@ func MayMoveItems(c *command.Command) bool {
 	return false
 }
 
-// chargeMovedItem subtracts item from the limit of EvaluateWithinLimit, and returns the refusal if that is exceeded.
+// GetMeter returns the meter that Evaluate and TryRead charge. Once it is exceeded, Evaluate returns VerdictNo with
+// NewLargeMoveRefusal, and TryRead returns false.
+func (e *Economy) GetMeter() *work.Meter { return &e.meter }
+
+// chargeWork charges the meter with units, and returns the refusal if it is exceeded.
+func (e *Economy) chargeWork(units int) *meridianv1.Error {
+	if e.meter.Charge(units) {
+		return nil
+	}
+	return NewLargeMoveRefusal(e.meter.GetUsedUnits())
+}
+
+// chargeMovedItem subtracts item from the limit of EvaluateWithinLimit and charges the meter. It returns the refusal if either is exceeded.
 func (v *evaluator) chargeMovedItem(item *Item) *meridianv1.Error {
 	if v.remainingMoveBytes -= fixedItemBytes + len(item.Attributes); v.remainingMoveBytes >= 0 {
-		return nil
+		return v.economy.chargeWork(work.MovedItem)
 	}
 	refusal := NewLargeMoveRefusal(v.maxMovedBytes - v.remainingMoveBytes)
 	if v.economy.entryVersion < command.EntryVersion5 {

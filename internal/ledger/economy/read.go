@@ -8,6 +8,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // TryRead serves the read c of one local account at this instant, and sets result.Accounts, whose
@@ -95,6 +96,9 @@ func readAccount(
 		}
 		previousItemCount := len(view.Items)
 		read.addToView(operation, dependsOnSession, view)
+		if err := read.economy.chargeWork(work.ExaminedRow); err != nil {
+			return false, err
+		}
 		read.verifyRead(operation, view.Items[previousItemCount:])
 		if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
 			if err := read.addContainerState(items, dependsOnSession); err != nil {
@@ -172,13 +176,13 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 func (a account) addOrdersToView(afterBook command.BookID, afterOrderID uint64, orderLimit int, includesFeeBooks bool, view *meridianv1.AccountView) {
 	a.visitOrderIndex(afterBook, afterOrderID, func(book command.BookID, orderID uint64) bool {
 		if orderID == feeBookOrderID && !includesFeeBooks {
-			return true
+			return a.economy.meter.Charge(work.ExaminedRow)
 		}
 		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && (book != afterBook || orderID != afterOrderID) {
 			order := appendReused(&view.Orders)
 			order.Market, order.Commodity, order.OrderId = book.Market(), book.Commodity(), orderID
 		}
-		return !view.HasMoreOrders
+		return !view.HasMoreOrders && a.economy.meter.Charge(work.ViewElement)
 	})
 }
 
@@ -191,7 +195,7 @@ func (a account) addWalletsToView(view *meridianv1.AccountView) {
 		a.visitEntries(walletKey, walletKey, func(cursor paged.Cursor) bool {
 			entry, wallet := cursor.Record(), appendReused(&view.Wallets)
 			wallet.Currency, wallet.Balance = uint32(entry.Key.Low), entry.Amount
-			return true
+			return a.economy.meter.Charge(work.ViewElement)
 		})
 	}
 }
@@ -205,7 +209,7 @@ func (a account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseLi
 		if view.HasMoreItems = len(view.Items) >= itemLimit; !view.HasMoreItems {
 			a.addItemToView(cursor, isLeaseLive, view)
 		}
-		return !view.HasMoreItems
+		return !view.HasMoreItems && !a.economy.meter.IsExceeded()
 	})
 }
 
@@ -214,6 +218,7 @@ func (a account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meri
 	item.Id, item.ContainerId, item.Type, item.Quantity = record.Key.High, record.Key.Low, record.Type, record.Amount
 	item.Version, item.Attributes, item.CheckedOut = record.Version, record.Attributes, isLeaseLive && a.isCovered(cursor)
 	item.ContentsVersion = 0
+	a.economy.meter.Charge(work.ViewElement + len(item.Attributes)/work.AttributeBytesPerUnit)
 }
 
 // addContainerState sets the fields of items that depend on their contents and their containers. items is in

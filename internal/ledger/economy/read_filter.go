@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // A filtered page examines at most minExaminedItemCount items, plus examinedItemsPerResult for each that it may return.
@@ -33,7 +34,7 @@ func (a account) addMatchingItemsToView(operation *command.Operation, isLeaseLiv
 		if remainingCount--; isMatch {
 			a.addItemToView(cursor, isLeaseLive, view)
 		}
-		return true
+		return a.economy.meter.Charge(work.ExaminedRow)
 	}
 	if operation.Container == 0 || !a.hasLinks {
 		a.getItems().Ascend(paged.Key{High: afterItemID + 1}, paged.Key{High: math.MaxUint64}, examineItem)

@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/uint128"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // execution is one action on a book, after the checks that can reject it.
@@ -89,7 +90,7 @@ func validatePlacement(b *book, c *command.Command, timestamp int64) *meridianv1
 	placed := &c.Order
 	remainder, mayRest := placed.Quantity, false
 	if b != nil && !hasExpired(placed.ExpireTime, timestamp) {
-		remainder, mayRest = b.previewMatch(orderTerms{account: c.Actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity})
+		remainder, _, mayRest = b.previewMatch(makeTakerTerms(c), new(work.Meter))
 	}
 	if c.OrderOptions.IsFillOrKill && remainder > 0 {
 		return &meridianv1.Error{
@@ -101,6 +102,11 @@ func validatePlacement(b *book, c *command.Command, timestamp int64) *meridianv1
 		return nil
 	}
 	return b.validateBrokerFee(c, placed.Price*remainder)
+}
+
+// makeTakerTerms returns the terms of the new order of c that its matching depends on.
+func makeTakerTerms(c *command.Command) orderTerms {
+	return orderTerms{account: c.Actor, side: c.Order.Side, price: c.Order.Price, quantity: c.Order.Quantity}
 }
 
 func validateOwnership(b *book, c *command.Command, orderID uint64) *meridianv1.Error {
@@ -131,7 +137,7 @@ func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
 		}
 	}
 	if growth > 0 && b.hasBrokerFee() {
-		if remainder, mayRest := b.previewMatch(terms); mayRest {
+		if remainder, _, mayRest := b.previewMatch(terms, new(work.Meter)); mayRest {
 			return b.validateBrokerFee(c, terms.price*remainder-previousValue)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // matchOrder fills taker against the other side and lowers its quantity. It returns false if a rule
@@ -30,9 +31,10 @@ func (e *execution) matchOrder(taker *orderTerms) (mayRest bool) {
 	return false
 }
 
-// previewMatch returns the remainder that matchOrder would leave of taker, and its result. It changes nothing.
-func (b *book) previewMatch(taker orderTerms) (remainder int64, mayRest bool) {
-	makerSide, fillCount, filledValue := buy+sell-taker.side, 0, int64(0)
+// previewMatch returns the remainder that matchOrder would leave of taker, the number of orders that it would visit, and its
+// result. It changes nothing, and stops early if meter is exceeded.
+func (b *book) previewMatch(taker orderTerms, meter *work.Meter) (remainder int64, fillCount int, mayRest bool) {
+	makerSide, filledValue := buy+sell-taker.side, int64(0)
 	for levelIndex := range b.getSide(makerSide).listLevels() {
 		level := b.levels.at(levelIndex)
 		if taker.quantity == 0 || getPriceRank(makerSide, level.price) > getPriceRank(makerSide, taker.price) {
@@ -40,13 +42,13 @@ func (b *book) previewMatch(taker orderTerms) (remainder int64, mayRest bool) {
 		}
 		for index := level.orders.first; index != noIndex && taker.quantity > 0; index = b.orders.at(index).links[levelLinks].next {
 			fill := b.getTerms(index)
-			if fillCount++; !taker.takeFill(&fill, filledValue) || fillCount == command.MaxFillCount {
-				return taker.quantity, false
+			if fillCount++; !taker.takeFill(&fill, filledValue) || fillCount == command.MaxFillCount || !meter.Charge(work.ExaminedRow) {
+				return taker.quantity, fillCount, false
 			}
 			filledValue += fill.price * fill.quantity
 		}
 	}
-	return taker.quantity, true
+	return taker.quantity, fillCount, true
 }
 
 // takeFill lowers fill.quantity, which is a maker's remainder, to what the two orders trade, and subtracts that from

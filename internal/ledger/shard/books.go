@@ -38,6 +38,9 @@ func (b *bookExecutor) decideLocally(f *fragment, creditLimit int64) (timestamp 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
 func (b *bookExecutor) executeOnBook(f *fragment, timestamp, creditLimit int64) *meridianv1.Error {
 	c := &f.command
+	if refusal := b.chargeBookCommand(c, &b.loggedWork); refusal != nil {
+		return refusal
+	}
 	if c.Type == command.TypeRead {
 		b.market.Read(c, &b.scratch.bookView)
 		return nil

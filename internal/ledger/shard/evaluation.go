@@ -13,7 +13,7 @@ func (t *transactionProtocol) evaluateFragment(f *fragment) (voted bool) {
 		return false
 	}
 	t.fragments.attachPlan(f)
-	verdict, refusal := t.checkGuards(f)
+	verdict, refusal := t.checkGuardsWithinBudget(f)
 	if verdict == economy.VerdictWait {
 		if refusal = t.peers.findSilentHolder(f); refusal == nil {
 			t.markWaiting(f)
@@ -54,7 +54,7 @@ func (t *transactionProtocol) checkGuards(f *fragment) (economy.Verdict, *meridi
 			return economy.VerdictNo, refusal
 		}
 		return t.economy.Evaluate(&f.command, f.plan)
-	case f.command.HasMoveLimit:
+	case f.command.HasMoveLimit && f.command.Type == command.TypeTransaction:
 		return t.moveBudget.evaluateLimitedMove(f)
 	case !f.isBarrier():
 		return t.economy.Evaluate(&f.command, f.plan)

@@ -94,7 +94,7 @@ func (t *transactionProtocol) decideOnAccounts(f *fragment, header handoffHeader
 	var refusal *meridianv1.Error
 	// Fewer accounts are local after a split.
 	if int64(len(f.entry.Legs)) == header.number {
-		verdict, refusal = t.checkGuards(f)
+		verdict, refusal = t.checkGuardsWithinBudget(f)
 	}
 	t.finishHandoff(f, header, verdict, refusal)
 }

@@ -17,7 +17,7 @@ import (
 
 // testCluster is three shards whose packets move only when the test delivers them.
 type testCluster struct {
-	t         *testing.T
+	t         testing.TB
 	slotMap   *command.SlotMap
 	shards    map[command.ShardID]*testShard
 	packets   map[[2]command.ShardID][][]byte
@@ -47,7 +47,9 @@ type testShard struct {
 
 var testShardIDs = []command.ShardID{1, 2, 3}
 
-func newTestCluster(t *testing.T) *testCluster {
+func newTestCluster(t *testing.T) *testCluster { return openTestCluster(t) }
+
+func openTestCluster(t testing.TB) *testCluster {
 	c := &testCluster{
 		t: t, slotMap: command.NewSlotMap(len(testShardIDs)), shards: map[command.ShardID]*testShard{},
 		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*meridianv1.Response{}, wallTime: 1e15, entryVersion: EntryVersion,

@@ -12,22 +12,32 @@ import (
 // undecided transaction holds what c reads: another shard may have acknowledged that one already.
 // A read that MustLogRead must not be passed. The result is valid until the next call.
 func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool {
-	if response.Error = s.feeBooks.checkFeeBooks(c); response.Error != nil {
+	result, isServed := &s.scratch.readResult, true
+	result.Accounts, result.Book = result.Accounts[:0], nil
+	switch response.Error = s.feeBooks.checkFeeBooks(c); {
+	case response.Error != nil:
+	case c.UsesBook():
+		if response.Error = s.chargeBookCommand(c, &s.readWork); response.Error == nil {
+			s.market.Read(c, &s.scratch.instantBookView)
+			result.Book = &s.scratch.instantBookView
+		}
+		// A leader that only serves reads applies few log entries, after which it would trim.
+		s.market.TrimAfterGrowth()
+	default:
+		if s.hasWorkBudget() {
+			s.readWork.startCommand(c, s.economy.GetMeter())
+		}
+		isServed = s.economy.TryRead(c, result)
+		response.Error = s.readWork.finishCommand(s.economy.GetMeter())
+	}
+	if response.Error != nil {
 		response.Timestamp, response.Read = 0, nil
 		return true
 	}
-	result := &s.scratch.readResult
-	result.Accounts, result.Book = result.Accounts[:0], nil
-	if c.UsesBook() {
-		s.market.Read(c, &s.scratch.instantBookView)
-		result.Book = &s.scratch.instantBookView
-		// A leader that only serves reads applies few log entries, after which it would trim.
-		s.market.TrimAfterGrowth()
-	} else if !s.economy.TryRead(c, result) {
-		return false
+	if isServed {
+		response.Timestamp, response.Read = s.clock.Value(), result
 	}
-	response.Timestamp, response.Read = s.clock.Value(), result
-	return true
+	return isServed
 }
 
 // HasReservations reports whether an undecided transaction may change account.

@@ -24,34 +24,6 @@ func newItemColumns(itemCount, attributeBytes int) *meridianv1.ItemColumns {
 	}
 }
 
-func TestKnownIssueLeaseCommandsOfOneEntryVisitUnboundedItems(t *testing.T) {
-	const itemCount, pairCount, maxVisitedCount = 5000, 50, 2 * command.MaxLeaseItemCount
-	c := newTestCluster(t)
-	player, items := c.newAccount(1, 0), newItemColumns(itemCount, 0)
-	items.ContainerIndexes = append([]uint32{0}, slices.Repeat([]uint32{1}, itemCount-1)...)
-	containerID, session := c.importItems(player, items), c.execute(c.newOpenSession(c.newAccount(1, 0))).Session.Session
-	c.execute(c.newCheckout(player, session, 0))
-	var requests []*meridianv1.Request
-	for range pairCount {
-		for _, body := range []string{"return", "extend_lease"} {
-			requests = append(requests, withLease(c.parseAction(player, "%s {item_ids: %d}", body, containerID), session, 1))
-		}
-	}
-	waiters := c.submitInOneEntry(requests...)
-	c.requireCode(waiters[0], meridianv1.Code_CODE_OK)
-	visitedCount := 0
-	for _, waiter := range waiters {
-		if response := c.responses[waiter]; response != nil && response.Error == nil {
-			visitedCount += itemCount // Each command changes the lease mark of every item.
-		}
-	}
-	var violation error
-	if visitedCount > maxVisitedCount {
-		violation = fmt.Errorf("one entry visited %d items, expected at most %d", visitedCount, maxVisitedCount)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
 // busySeller is an account on shard 1 that sells single units of one stack in a book on shard 3, which takes two rounds each.
 type busySeller struct {
 	*lockstep

@@ -12,6 +12,10 @@ import (
 // for a tick. Smaller ones wait, so that the fills of one tick share a transaction.
 const backlogOperationCount = 128
 
+// maxLocalSettlementCount bounds the settlements into the shard's own accounts that one entry makes. Each commits at once, and
+// starts the next. The remaining payables wait for a tick.
+const maxLocalSettlementCount = 48
+
 // settler delivers the payables of the local books in transactions of its own.
 type settler struct {
 	*sharedState
@@ -35,7 +39,12 @@ func (s *settler) startSettlements() {
 
 // continueSettlements starts the settlements in settleAgain, which may grow meanwhile.
 func (s *settler) continueSettlements() {
-	for index := 0; index < len(s.settleAgain); index++ {
+	for index, localCount := 0, 0; index < len(s.settleAgain); index++ {
+		if s.settleAgain[index] == s.id && s.hasWorkBudget() {
+			if localCount++; localCount > maxLocalSettlementCount {
+				continue
+			}
+		}
 		s.startSettlement(s.settleAgain[index])
 		s.fragments.queues.EvaluateWoken()
 	}

@@ -32,6 +32,8 @@ type sharedState struct {
 	transactionCount uint64
 	// identifierFloor is 0 unless the shard was restored from a backup.
 	identifierFloor uint64
+	// loggedWork is replicated. readWork counts the reads that only the leader serves.
+	loggedWork, readWork workBudget
 
 	counters Counters
 	scratch  scratch

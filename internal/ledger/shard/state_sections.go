@@ -77,6 +77,12 @@ var stateSections = []stateSection{
 		read:    func(s *Shard, reader *codec.Reader) { s.catalogs.read(reader) },
 		inherit: func(s, parent *Shard) { s.catalogs.mergeFrom(&parent.catalogs) },
 	},
+	{
+		tag:     40,
+		append:  func(s *Shard, buffer []byte) []byte { return s.loggedWork.append(buffer) },
+		read:    func(s *Shard, reader *codec.Reader) { s.loggedWork.read(reader) },
+		inherit: inheritNothing,
+	},
 }
 
 func (s *Shard) appendSections(buffer []byte) []byte {

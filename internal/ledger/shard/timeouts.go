@@ -13,6 +13,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 		s.feeBooks.retryFeeBookRequest()
 	}
 	s.elapsedMs += elapsedMs
+	s.loggedWork, s.readWork = workBudget{}, workBudget{}
 	s.channels.AdvanceTime(elapsedMs)
 	s.peers.findBlockedAccounts()
 	for _, id := range s.fragments.listOldFragmentIDs() {
@@ -32,7 +33,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 func (s *Shard) IsBusy() bool {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
 	return s.fragments.byID.Len() > 0 || s.splits.isDraining() || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
-		len(s.freezes.jobs.byKey) > 0 || len(s.sessions.batcher.unsentLocations) > 0
+		len(s.freezes.jobs.byKey) > 0 || len(s.sessions.batcher.unsentLocations) > 0 || s.loggedWork.usedUnits > 0 || s.readWork.usedUnits > 0
 }
 
 // checkOldFragment cancels f if it may and should, and otherwise pings the shards that it waits for.

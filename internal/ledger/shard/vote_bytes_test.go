@@ -12,7 +12,7 @@ import (
 // compileWithMoveLimit returns the command that a gateway submits first for request.
 func (c *testCluster) compileWithMoveLimit(request *meridianv1.Request) *command.Command {
 	compiled := c.compile(request)
-	compiled.HasMoveLimit = economy.MayMoveItems(compiled)
+	compiled.HasMoveLimit = NeedsWorkLimit(compiled)
 	return compiled
 }
 
@@ -30,8 +30,15 @@ func (c *testCluster) submitLargeMoves(actorShard command.ShardID) (moves []*mer
 }
 
 func TestVotesOfLargeMovesHaveABudget(t *testing.T) {
+	t.Run("version 7", func(t *testing.T) { checkVotesOfLargeMoves(t, command.EntryVersion7, smallMoveBytes) })
+	// These moves also exhaust the work budget.
+	t.Run("new", func(t *testing.T) { checkVotesOfLargeMoves(t, EntryVersion, freeWorkUnits) })
+}
+
+func checkVotesOfLargeMoves(t *testing.T, entryVersion byte, freeBytes int) {
 	runOnBothProtocols(t, func(t *testing.T, newCluster func(*testing.T) *testCluster) {
 		c := newCluster(t)
+		c.entryVersion = entryVersion
 		owner, receiver := c.newAccount(2, 0), c.newAccount(1, 0)
 		smallMove := c.newTransaction(receiver, moveItem(owner, receiver, c.mintItem(owner, 1, 1)))
 		moves, waiters := c.submitLargeMoves(1)
@@ -43,8 +50,8 @@ func TestVotesOfLargeMovesHaveABudget(t *testing.T) {
 		for _, waiter := range admittedWaiters {
 			c.requireCode(waiter, meridianv1.Code_CODE_OK)
 		}
-		if refusal := c.requireCode(waiters[len(moves)-1], meridianv1.Code_CODE_OVERLOADED).Error; economy.GetRefusedMoveBytes(refusal) <= smallMoveBytes {
-			t.Errorf("the last move got %v, expected a large move's refusal above %d bytes", refusal, smallMoveBytes)
+		if refusal := c.requireCode(waiters[len(moves)-1], meridianv1.Code_CODE_OVERLOADED).Error; economy.GetRefusedMoveBytes(refusal) <= freeBytes {
+			t.Errorf("the last move got %v, expected a large move's refusal above %d bytes", refusal, freeBytes)
 		}
 		c.execute(moves[len(moves)-1])
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -14,13 +15,16 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
+// maxRefusalBytes exceeds the size of a response with economy.NewLargeMoveRefusal.
+const maxRefusalBytes = 512
+
 var (
 	largeMoveMessage       = []byte(economy.LargeMoveMessage)
-	largeMoveDelayResponse = encodeQueueFailure("the transaction waited too long in a shard's queue of large moves")
+	largeMoveDelayResponse = encodeQueueFailure("the request waited too long in a shard's queue of large moves and other large requests")
 )
 
-// limitedMove is the sink of a command with HasMoveLimit. Only the shards know the size of its items. If one refuses it for
-// that size, it holds no item, and becomes a reservedMove.
+// limitedMove is the sink of a command with HasMoveLimit. Only the shards know the size of its items, or the number of rows
+// that it visits. If one refuses it for that size, it holds nothing, and becomes a reservedMove.
 type limitedMove struct {
 	exchange *exchange
 	// call has the exchange as its Sink.
@@ -28,6 +32,9 @@ type limitedMove struct {
 	// mintCharge is renewed when the move leaves the queue, because it mints only then.
 	mintCharge quota.Charge
 }
+
+// PrefetchReply implements routing.PrefetchSink.
+func (m *limitedMove) PrefetchReply() { cpucache.Prefetch(m) }
 
 // DeliverReply implements routing.Sink.
 func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
@@ -41,7 +48,7 @@ func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload 
 // parseLargeMoveRefusal returns the size at which a shard refused the move, or 0. It decodes only a payload that contains the
 // message. The burned_amounts of a result can have the same bytes.
 func parseLargeMoveRefusal(payload []byte) (movedBytes int) {
-	if !bytes.Contains(payload, largeMoveMessage) {
+	if len(payload) > maxRefusalBytes || !bytes.Contains(payload, largeMoveMessage) {
 		return 0
 	}
 	response := &meridianv1.Response{}
@@ -72,6 +79,9 @@ func (g *Gateway) listShardSlots(compiled *command.Command) []command.Slot {
 	slots, slotMap := []command.Slot{compiled.Slot}, g.options.GetSlotMap()
 	for _, leg := range compiled.Legs {
 		slots = append(slots, command.AccountSlot(leg.Account))
+	}
+	if compiled.UsesBook() {
+		slots = append(slots, command.BookSlot(compiled.Order.Commodity))
 	}
 	slices.Sort(slots)
 	return slices.CompactFunc(slots, func(left, right command.Slot) bool { return slotMap.FindShard(left) == slotMap.FindShard(right) })

@@ -163,6 +163,27 @@ func TestMoveThatExceedsItsReservationReservesMore(t *testing.T) {
 	}
 }
 
+func TestOrderAndReadThatExceedTheWorkBudgetAreSubmittedWithAReservation(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	order := &meridianv1.Action_PlaceOrder{PlaceOrder: &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}}
+	for _, request := range []*meridianv1.Request{
+		{Body: &meridianv1.Request_Action{Action: &meridianv1.Action{Actor: 1, RequestId: bytes.Repeat([]byte{1}, 16), Body: order}}},
+		{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{{Account: 1, Wallets: true}}}}},
+	} {
+		mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{request}}))
+		receiveMove(t, node, 1, true).Answer(&meridianv1.Response{Error: economy.NewLargeMoveRefusal(9 << 10)})
+		call := receiveMove(t, node, 1, true)
+		if call.Command.ReservedMoveBytes != 256<<10 {
+			t.Fatalf("%v was submitted again with ReservedMoveBytes %d, expected %d", request, call.Command.ReservedMoveBytes, 256<<10)
+		}
+		call.Answer(&meridianv1.Response{})
+	}
+	if counts := countCodes(stream, 2); counts[meridianv1.Code_CODE_OK] != 2 {
+		t.Errorf("the requests got %v, expected CODE_OK twice", counts)
+	}
+}
+
 func TestResultThatEncodesTheRefusalMessageIsNotQueued(t *testing.T) {
 	cluster, node := startCluster(t, gateway.Options{})
 	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)

@@ -15,7 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/tracing"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/quota"
 )
@@ -262,7 +262,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 			return tooManySessionCalls
 		}
 	}
-	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, economy.MayMoveItems(compiled)
+	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, shard.NeedsWorkLimit(compiled)
 	mint := quota.DescribeMint(credential, compiled)
 	mintCharge, isCharged := s.gateway.quotas.TryCharge(credential, mint)
 	if !isCharged {
