@@ -226,3 +226,9 @@ func (e *Economy) HasReservations(accountID uint64) bool {
 	resident := e.accounts.get(accountID)
 	return resident != nil && resident.holds.hasAny(holdsWrite)
 }
+
+// HasReservedUse is HasReservations for the plans that do more than deposit into accountID.
+func (e *Economy) HasReservedUse(accountID uint64) bool {
+	resident := e.accounts.get(accountID)
+	return resident != nil && resident.holds.hasAny(holdsUse)
+}

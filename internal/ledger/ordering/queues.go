@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -125,6 +126,21 @@ func (q *Queues[Fragment]) HasWaiter(entry *Entry[Fragment]) bool {
 		}
 	}
 	return false
+}
+
+// ListUses returns the queued entries whose leg on account is not a deposit, in position order.
+func (q *Queues[Fragment]) ListUses(account uint64) iter.Seq[*Entry[Fragment]] {
+	return func(yield func(*Entry[Fragment]) bool) {
+		queue := q.findQueue(account)
+		if queue == nil || queue.useCount == 0 {
+			return
+		}
+		for _, next := range queue.elements {
+			if !next.deposit && !yield(next.entry) {
+				return
+			}
+		}
+	}
 }
 
 // Remove takes entry out of its queues, if it is queued, and wakes the fragments behind it.

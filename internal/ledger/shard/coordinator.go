@@ -24,7 +24,11 @@ func (t *transactionProtocol) startTransaction(f *fragment) {
 
 func (t *transactionProtocol) startAttempt(f *fragment) {
 	f.id = t.issueTransactionID()
-	if refusal := t.peers.checkPeers(f); refusal != nil {
+	refusal := t.peers.checkPeers(f)
+	if refusal == nil && !t.mayOvertake(f) {
+		refusal = t.checkQueues(f)
+	}
+	if refusal != nil {
 		f.participants = f.participants[:0]
 		t.abortTransaction(f, 0, refusal)
 		return

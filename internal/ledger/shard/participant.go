@@ -36,6 +36,11 @@ func (t *transactionProtocol) handlePrepare(kind messageType, transactionID uint
 		f.participants = append(f.participants, participant{shard: getCoordinator(f.id)})
 	}
 	t.selectLocalLegs(f)
+	if refusal := t.checkQueues(f); refusal != nil {
+		t.sendRefusal(transactionID, refusal)
+		t.fragments.freeFragment(f)
+		return
+	}
 	t.proposePosition(f, isSole)
 	t.sendMessage(getCoordinator(f.id), t.beginMessage(messageProposal, f.id, f.entry.Position.Timestamp))
 	t.queueFragment(f)

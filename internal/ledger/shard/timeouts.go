@@ -53,6 +53,7 @@ func (t *transactionProtocol) checkOldFragment(f *fragment) {
 		}
 	}
 	t.peers.visitAwaitedShards(f, t.PingShard)
+	t.passLateQueues(f)
 }
 
 // PingShard gives shard something to acknowledge, unless it has, so that its silence is noticed.

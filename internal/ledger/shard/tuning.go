@@ -58,6 +58,13 @@ const (
 	maxBacklogAgeMs = 2 * pingAgeMs
 )
 
+// The limits of an account's queue. Once it is minBoundedQueueAgeMs behind, a credential may have maxQueuedUseCount fragments in
+// it, and fewer in proportion as it falls further behind.
+const (
+	minBoundedQueueAgeMs = 2 * pingAgeMs
+	maxQueuedUseCount    = 64
+)
+
 // The limits of fenceBatcher.
 const (
 	// defaultMaxFenceMessagesPerTick is the number of messages from which a shard sends no further batch before its next tick.
