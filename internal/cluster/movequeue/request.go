@@ -4,7 +4,9 @@
 // on the leader of each of the move's shards, in ascending order of their slots, and submits the move again with the
 // reservation as its limit. A waiting move holds no item, and the order is the same for all, so no two block each other.
 //
-// Reservations bound only memory. They are not replicated, and a lost one changes no result.
+// Any other command that exceeds a shard's budget of work takes the same path, and counts as a move.
+//
+// Reservations bound only memory and time. They are not replicated, and a lost one changes no result.
 package movequeue
 
 import (

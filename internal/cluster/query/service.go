@@ -14,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -136,6 +137,12 @@ var statusCodes = map[routing.Status]meridianv1.Code{
 
 // replySink collects the replies to the calls of one Submit, whose tokens are their indexes.
 type replySink struct {
+	// The first four fields serve a read that needs a reservation.
+	ctx     context.Context
+	cluster routing.Cluster
+	runtime platform.Runtime
+	calls   []routing.Call
+
 	statuses       []routing.Status
 	payloads       [][]byte
 	deliveredCount atomic.Int64
@@ -153,6 +160,13 @@ func newReplySink(callCount int) *replySink {
 }
 
 func (r *replySink) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	if sizeBytes := movequeue.ParseRefusal(payload); sizeBytes > 0 && command.PeekHeader(r.calls[token].Payload).Type == command.TypeRead {
+		movequeue.Resubmit(r.calls[token], sizeBytes, movequeue.Caller{
+			Context: r.ctx, Cluster: r.cluster, SlotMap: r.cluster.GetSlotMap(), Runtime: r.runtime,
+			OnTimeout: func() { r.DeliverReply(token, routing.StatusOverloaded, nil) },
+		})
+		return
+	}
 	r.statuses[token], r.payloads[token] = status, bytes.Clone(payload)
 	if r.deliveredCount.Add(1) == int64(len(r.statuses)) {
 		close(r.completed)
@@ -174,6 +188,7 @@ func (s *Service) getDeadline(ctx context.Context) time.Duration {
 // submitCalls returns the payloads of the replies to one or more calls, or the error of the first that has none.
 func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]byte, error) {
 	deadline, sink := s.getDeadline(ctx), newReplySink(len(calls))
+	sink.ctx, sink.cluster, sink.runtime, sink.calls = ctx, s.cluster, s.runtime, calls
 	for index := range calls {
 		calls[index].Deadline, calls[index].Sink, calls[index].Token = deadline, sink, uint64(index)
 		calls[index].Caller = routing.GetCaller(ctx)
@@ -273,7 +288,7 @@ func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*
 			return nil, requestError{refusal}
 		}
 		compiled.IncludeFeeBooks()
-		compiled.CredentialID, compiled.Flag = routing.GetCredentialID(ctx), level == consistencyHint
+		compiled.CredentialID, compiled.Flag, compiled.HasMoveLimit = routing.GetCredentialID(ctx), level == consistencyHint, true
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}
