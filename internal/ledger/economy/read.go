@@ -30,6 +30,9 @@ func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) boo
 func (v *evaluator) evaluateRead() *meridianv1.Error {
 	for index := range v.plan.legs {
 		read := v.plan.legs[index].account
+		if err := v.economy.chargeWork(work.ReadAccount); err != nil {
+			return err
+		}
 		dependsOnSession, err := readAccount(read, v.command.Operations, v.economy.entryVersion, &v.view)
 		if err != nil {
 			return err

@@ -157,6 +157,9 @@ var largeRequests = []largeRequest{
 		}
 		return repeatRequest(newAccountRead(queries...))
 	}},
+	{"logged read of accounts", command.MaxAccountCount, work.ReadAccount, meridianv1.Code_CODE_OK, func(c *testCluster, rowCount, _ int) requestMaker {
+		return repeatRequest(newRead(c.newLocalAccounts(rowCount)...))
+	}},
 	{"read of wallets", 100_000, work.ViewElement, meridianv1.Code_CODE_OK, func(c *testCluster, rowCount, _ int) requestMaker {
 		owner, operations := c.newAccount(1, 0), make([]*meridianv1.Operation, rowCount)
 		for index := range operations {

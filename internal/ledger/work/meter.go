@@ -9,6 +9,8 @@ const (
 	MovedItem = 128
 	// LeasedItem is an item that a checkout, an extension or a return names, or that such an item contains.
 	LeasedItem = 24
+	// ReadAccount is an account of a logged read, whose view is encoded and decoded.
+	ReadAccount = 256
 	// ViewElement is an item, an order, a wallet or a market in the result of a read.
 	ViewElement = 32
 	// AttributeBytesPerUnit converts the attributes of an item in the result of a read.
