@@ -12,3 +12,8 @@ the benchmark and all its nodes to a few cores, on a guest with a load average o
 
 So it failed only where the cores could not serve the offered rate, which may also explain the first run. Nothing was changed. An attempt on three shards is cancelled after 2 s even if its peers make progress,
 so a cluster that needs longer for every attempt would commit none. That was not observed.
+
+## A cause that gives this symptom
+
+A draw on three shards timed out whenever [its wallet's queue was longer than the timeout](busy-account-delays-freeze.md). `TestDrawOfThreeShardsByAnotherCredentialCommitsDuringAFlood` shows that, and passes since
+[the queue is bounded](../design/account-queues.md). The original run was never repeated, so it is not known to have had this cause.

@@ -1,11 +1,13 @@
-# One batch of lease commands stops a shard (open)
+# One batch of lease commands stopped a shard
 
 **Found by** an independent tester (a model), at 57a4dd7e.
 
 **Symptom.** 1,000 `extend_lease` and `return` requests of 86 bytes, each for containers with 99,995 items, stopped a shard for 19 to 59 s, renewals included.
 
-**Cause.** An entry is sized by its bytes. A lease command visits every contained item, and no budget counts that. By reading, the same holds for checkouts, rejected `fill_or_kill` orders and reads of best prices.
+**Cause.** An entry is sized by its bytes. A lease command visits every contained item, and no budget counted that. [Measuring every kind](../measurements/largest-requests.md) found the same in
+checkouts, orders that fill or are rejected, cancellations, the settlements that follow them, and most reads.
 
-**Fix.** None tried yet. Proposed: charge the visited items to a budget of the entry, as `moveBudget` does, and refuse the excess with code 201. That needs a new entry version.
+**Fix.** From cluster version 7, [a budget of visited rows](../design/work-budget.md), beyond which a request waits in the queue of large moves. A lease command also steps to the next item instead of searching for each,
+which took it from about 30 ms to 7. The tester's script now shows waits of 0.1 s, its resolution.
 
-**Test.** `TestKnownIssueLeaseCommandsOfOneEntryVisitUnboundedItems`: one entry changes 500,000 lease marks. The test allows those of two full leases.
+**Test.** `TestLeaseCommandsBetweenTwoTicksVisitBoundedItems`, `TestLargeRequestsBetweenTwoTicksHaveABudget` for each kind, and `TestOneEntrySettlesBoundedLocalPayables`.
