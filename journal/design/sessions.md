@@ -38,7 +38,7 @@ stored logs replay as before. Two options were rejected without being built. Sto
 have helped, since the leaders were idle, and would keep a dead session for as long as an overload lasts. Letting actions renew a session fails because they go to other shards.
 
 The cost: if over a quarter of the instances die and nothing replaces them, their sessions last 60 s instead of 10 s. A shard with fewer than four sessions
-gets a grace period only from a late renewal.
+gets no grace period, since [a late renewal alone](../bugs/one-late-renewal-delays-expiry.md) no longer starts one.
 
 **A node that reaches some shards but not the session's** was never suspected, so the session would expire. We found that by reading. The client now moves
 when a renewal times out. In `quorum-loss` half the clients did so in the same instant, which raised the outage's background p99 to 159 ms at scale 0.25. With a

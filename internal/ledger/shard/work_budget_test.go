@@ -28,6 +28,18 @@ type largeRequest struct {
 	prepare func(c *testCluster, rowCount, requestCount int) requestMaker
 }
 
+func (c *testCluster) importItems(account uint64, items *meridianv1.ItemColumns) (firstItemID uint64) {
+	action := &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}}
+	return c.execute(c.newAction(account, action)).Action.CreatedItemIds[0]
+}
+
+func newItemColumns(itemCount, attributeBytes int) *meridianv1.ItemColumns {
+	return &meridianv1.ItemColumns{
+		Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount),
+		AttributeLengths: slices.Repeat([]uint32{uint32(attributeBytes)}, itemCount), Attributes: make([]byte, itemCount*attributeBytes),
+	}
+}
+
 // importContainers gives owner itemCount items, and returns the IDs of the containers among them that hold all the others.
 func (c *testCluster) importContainers(owner uint64, itemCount int) (containerIDs []uint64) {
 	for ; itemCount > 0; itemCount -= command.MaxTransactionItemCount {
