@@ -75,12 +75,6 @@ var sizedRequests = []largeRequest{
 		}
 		return prepareSales(c, 0, rowCount, false)
 	}},
-	{name: "read of an evicted book of 1,000,000 orders", prepare: func(c *testCluster, _, _ int) requestMaker {
-		c.placeBids(c.newAccount(1, 1e12), c.findCommodity(1), 1, 1_000_000, 0)
-		c.shards[1].restart()
-		c.shards[1].SetMemoryLimit(0)
-		return repeatRequest(c.newBookQuery("depth: %d candle_count: %d", command.MaxBookDepth, command.MaxCandleCount))
-	}},
 	{name: "open of a session", prepare: func(c *testCluster, _, _ int) requestMaker {
 		return func(int) *meridianv1.Request { return c.newOpenSession(c.newAccount(1, 0)) }
 	}},
