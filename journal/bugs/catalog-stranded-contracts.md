@@ -21,5 +21,7 @@ These options were considered, and none was built:
 | Refund the collateral for an unopened package | The issuer would lose the goods instead |
 | Let bound items enter an escrow | They could then leave it for any account |
 | Let a sealed package pass in a delivery | This is the likely fix. The ledger must learn that the package came from that escrow, which needs a new rule under a new cluster version |
+| Let any unopened container pass, which needs no new state | A container of bound loot from a wreck is unopened too, and could then be passed on for ever |
+| Execute a contract's last step under the catalog of its previous step | This would cover jobs too. Each shard would have to keep old catalogs, and the courier's shard would need the escrow's vote before its own |
 
 **Test.** `TestKnownIssueCatalogBlocksTheDeliveryOfAContract` shows the open cases and their remedies.

@@ -8,6 +8,6 @@
 checkouts, orders that fill or are rejected, cancellations, the settlements that follow them, and most reads.
 
 **Fix.** From cluster version 7, [a budget of visited rows](../design/work-budget.md), beyond which a request waits in the queue of large moves. A lease command also steps to the next item instead of searching for each,
-which took it from about 30 ms to 7. The tester's script now shows waits of 0.1 s, its resolution.
+which took it from about 16 ms to 7. The tester's script now shows waits of 0.1 s, its resolution.
 
 **Test.** `TestLeaseCommandsBetweenTwoTicksVisitBoundedItems`, `TestLargeRequestsBetweenTwoTicksHaveABudget` for each kind, and `TestOneEntrySettlesBoundedLocalPayables`.

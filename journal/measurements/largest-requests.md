@@ -9,7 +9,7 @@ go test ./internal/ledger/shard -run '^$' -bench LargestRequests -benchtime 1x
 ```
 
 A batch is 1,000 requests in one entry, or the entry's 512 KiB, or what a million resting orders allow. The time is the longest entry, with the encoding of records and responses, and with all state resident.
-Each figure is one run; a second differed by up to a factor of 2.4. Both versions have the faster lease commands: 57a4dd7e took about 30 ms for one. Under version 8, what the budget refuses runs later with a reservation.
+Each figure is one run; a second differed by up to a factor of 2.4. Both versions have the faster lease commands: 98d9846c took about 16 ms for one. Under version 8, what the budget refuses runs later with a reservation.
 
 | Request | One | Batch size | Batch, entry version 7 | Batch, entry version 8 |
 |---|---|---|---|---|

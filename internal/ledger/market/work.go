@@ -32,6 +32,7 @@ func (m *Market) ChargeCommand(c *command.Command, meter *work.Meter) {
 		if meter.Charge(len(c.IDs)*work.ViewElement) && len(c.IDs) == 0 {
 			b.chargeOpenOrders(c.BookQuery.Account, work.ViewElement, meter)
 		}
+	default:
 	}
 }
 

@@ -48,17 +48,16 @@ func (t *transactionProtocol) proposePosition(f *fragment, sequenced bool) {
 
 // queueFragment evaluates a new fragment if it can, and otherwise leaves it to wait for its turn.
 func (t *transactionProtocol) queueFragment(f *fragment) {
+	var isQueued bool
 	if !t.mayOvertake(f) {
-		if !t.fragments.queues.Submit(&f.entry) {
-			return
-		}
-	} else if t.evaluateFragment(f) {
-		return
-	} else {
+		isQueued = t.fragments.queues.Submit(&f.entry)
+	} else if isQueued = !t.evaluateFragment(f); isQueued {
 		t.fragments.queues.Insert(&f.entry)
 	}
-	t.fragments.trackFragment(f)
-	t.passLateQueues(f)
+	if isQueued {
+		t.fragments.trackFragment(f)
+		t.passLateQueues(f)
+	}
 }
 
 // reserve makes a fragment that votes yes hold what its plan needs.

@@ -64,8 +64,9 @@ func NeedsWorkLimit(c *command.Command) bool {
 		return economy.MayMoveItems(c)
 	case command.TypeCheckout, command.TypeExtendLease, command.TypeReturn:
 		return len(c.IDs) > 0
+	default:
+		return c.Type == command.TypeRead || c.UsesBook()
 	}
-	return c.Type == command.TypeRead || c.UsesBook()
 }
 
 func (s *sharedState) hasWorkBudget() bool { return s.entryVersion >= command.EntryVersion8 }
