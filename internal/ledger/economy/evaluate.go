@@ -60,7 +60,7 @@ func (e *Economy) EvaluateWithinLimit(c *command.Command, plan *Plan, maxMovedBy
 func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes int) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
 	e.decidedPlan, v.maxMovedBytes, v.remainingMoveBytes = nil, maxMovedBytes, maxMovedBytes
-	e.trimAfterLoads()
+	e.unloadLargePages()
 	loadedBytes := e.countLoadedBytes()
 	v.begin(c, plan)
 	err := v.checkGuards()

@@ -21,7 +21,7 @@ const (
 	// Below that, Trim skips up to baseSkipCount such accounts, and skipCountPerLoad more for each load.
 	baseSkipCount    = 4
 	skipCountPerLoad = 32
-	// An entry whose loads exceed 1/earlyTrimDivisor of the limit is trimmed between its commands.
+	// An entry whose loads exceed 1/earlyTrimDivisor of the limit is trimmed between its inputs.
 	earlyTrimDivisor = 16
 	// Finding a row takes about as long as reading rowLookupBytes of it.
 	rowLookupBytes = 4 << 10
@@ -174,8 +174,8 @@ func (e *Economy) Trim() {
 	e.residency.trimmedBytes = e.getResidentBytes()
 }
 
-// trimAfterLoads precedes an evaluation, so that the memory does not depend on the number of commands in an entry.
-func (e *Economy) trimAfterLoads() {
+// TrimAfterLoads is Trim if much was loaded since its last call.
+func (e *Economy) TrimAfterLoads() {
 	if state := &e.residency; state.limitBytes > 0 && e.getResidentBytes()-state.trimmedBytes > state.limitBytes/earlyTrimDivisor {
 		e.Trim()
 	}

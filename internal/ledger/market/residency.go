@@ -11,6 +11,8 @@ const (
 	trimCountPerLoad  = 4
 	// The headers cannot be evicted, but leave at least 1/minContentsDivisor of the limit to the contents.
 	minContentsDivisor = 4
+	// TrimAfterLoads waits until the loads exceed 1/earlyTrimDivisor of the limit.
+	earlyTrimDivisor = 16
 )
 
 // residency is the state of eviction, which visits Market.residentBooks in a circle.
@@ -76,9 +78,9 @@ func (m *Market) Trim() {
 	state.trimmedBytes = m.residentBytes
 }
 
-// TrimAfterGrowth is Trim if the resident size has grown since its last call.
-func (m *Market) TrimAfterGrowth() {
-	if m.residentBytes > m.residency.trimmedBytes {
+// TrimAfterLoads is Trim if much was loaded since its last call.
+func (m *Market) TrimAfterLoads() {
+	if limitBytes := m.config.MemoryLimitBytes; limitBytes > 0 && m.residentBytes-m.residency.trimmedBytes > limitBytes/earlyTrimDivisor {
 		m.Trim()
 	}
 }

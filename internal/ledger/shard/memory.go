@@ -9,6 +9,13 @@ func (s *Shard) SetMemoryLimit(limitBytes int64) {
 	s.economy.SetMemoryLimit(limitBytes - min(s.market.Usage().ResidentBytes, limitBytes/2))
 }
 
+// trimAfterLoads precedes each input, so that the memory does not depend on their number in an entry. Within an input,
+// an account that is in use may have no hold.
+func (s *Shard) trimAfterLoads() {
+	s.economy.TrimAfterLoads()
+	s.market.TrimAfterLoads()
+}
+
 // GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
 // checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
 func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {

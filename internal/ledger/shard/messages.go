@@ -169,6 +169,7 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	if s.failure != nil {
 		return
 	}
+	s.trimAfterLoads()
 	s.lookahead.advanceTo(message)
 	s.executeMessage(source, message)
 }

@@ -36,3 +36,16 @@ func TestTransactionPassesOnlyAReadThatItsOwnShardDecides(t *testing.T) {
 	c.deliverAmong()
 	c.requireCode(waiters[1], meridianv1.Code_CODE_OK)
 }
+
+func TestPassedReadKeepsItsHoldsAboveTheMemoryLimit(t *testing.T) {
+	c := newTestCluster(t)
+	payer, payee, other := c.newAccount(1, 10), c.newAccount(2, 0), c.newAccount(1, 10)
+	c.shards[1].restart()
+	c.shards[1].SetMemoryLimit(1)
+	waiters := c.submitInOneEntry(newRead(payer, other, payee), c.newTransaction(payer, pay(payer, payee, 4)), c.newTransaction(other, mintMoney(other, 1)))
+	c.requirePending(waiters[2])
+	c.deliverAmong()
+	for _, waiter := range waiters {
+		c.requireCode(waiter, meridianv1.Code_CODE_OK)
+	}
+}

@@ -22,7 +22,7 @@ func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool 
 			result.Book = &s.scratch.instantBookView
 		}
 		// A leader that only serves reads applies few log entries, after which it would trim.
-		s.market.TrimAfterGrowth()
+		s.market.TrimAfterLoads()
 	default:
 		if s.hasWorkBudget() {
 			s.readWork.startCommand(c, s.economy.GetMeter())

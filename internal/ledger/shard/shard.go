@@ -211,6 +211,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
 func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
+	s.trimAfterLoads()
 	s.lookahead.advanceTo(encoded)
 	f, err := s.lookahead.decodeFragment(encoded)
 	switch c := &f.command; {
