@@ -26,9 +26,9 @@ const (
 // WritebackFS gives the synchronous writes of a log priority over the write-back of other files.
 //
 // A disk may serve its requests in order, so a log write waits for all the bytes that were submitted before it.
-// SyncTo therefore only queues its range. One goroutine writes the ranges back in small requests, one at a time,
-// and pauses while the disk is slow. Requests grow with the backlog, which bounds it. Sync writes the rest of its own
-// file in such requests, without pauses.
+// SyncTo therefore only queues its range. One goroutine writes the ranges back in small requests, and pauses while the
+// disk is slow. Sync writes the rest of its own file in such requests, without pauses. All of them take turns, so one request is
+// in flight. Requests grow with the backlog and with the duration of a sync, as far as requestSizer allows.
 type WritebackFS struct {
 	vfs.FS
 	// writeRange writes the dirty pages of a range to the disk, and waits for them.
@@ -36,13 +36,19 @@ type WritebackFS struct {
 	backlogBytes atomic.Int64
 	lastSlowTime atomic.Pointer[time.Time]
 
+	// requestSlot is full during a request, and protects sizer. Unlike a mutex, a channel serves its waiters in order.
+	requestSlot chan struct{}
+	sizer       requestSizer
+
 	mutex sync.Mutex
 	// queue has the files with a backlog. A goroutine serves it while it is not empty.
 	queue []*writebackFile
 }
 
 // NewWritebackFS wraps vfs.Default.
-func NewWritebackFS() *WritebackFS { return &WritebackFS{FS: vfs.Default, writeRange: writeRange} }
+func NewWritebackFS() *WritebackFS {
+	return &WritebackFS{FS: vfs.Default, writeRange: writeRange, requestSlot: make(chan struct{}, 1)}
+}
 
 // Create implements vfs.FS.
 func (w *WritebackFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -77,7 +83,8 @@ func (w *WritebackFS) getBacklogUrgency() int {
 // serveQueue writes one request of each queued file in turn. file is the first.
 func (w *WritebackFS) serveQueue(file *writebackFile) {
 	for ; file != nil; file = w.rotateQueue() {
-		time.Sleep(file.writeRequest(w.getBacklogUrgency()))
+		_, delay := file.writeRequest(w.getBacklogUrgency())
+		time.Sleep(delay)
 	}
 }
 
@@ -103,7 +110,7 @@ type writebackFile struct {
 	startOffset, endOffset int64
 	isQueued               bool
 
-	// requestMutex is held during a request.
+	// requestMutex is held during a request, for which Close waits.
 	requestMutex sync.Mutex
 	// err is that of the first failed request. The kernel reports a failed write-back only once, so a later fsync succeeds.
 	// Every later SyncTo, sync and Close returns it instead.
@@ -141,14 +148,13 @@ func (f *writebackFile) SyncData() error { return errors.Join(f.finishWriteback(
 func (f *writebackFile) Close() error {
 	f.requestMutex.Lock()
 	defer f.requestMutex.Unlock()
-	_, endOffset := f.getBacklog()
-	f.takeRange(endOffset)
+	f.takeRange(f.getEndOffset())
 	return errors.Join(f.getError(), f.File.Close())
 }
 
 // finishWriteback writes back the rest of a file on which SyncTo was called, and returns the first error of any request.
 func (f *writebackFile) finishWriteback() error {
-	if _, endOffset := f.getBacklog(); endOffset == 0 {
+	if f.getEndOffset() == 0 {
 		return nil
 	}
 	info, err := f.Stat()
@@ -156,21 +162,16 @@ func (f *writebackFile) finishWriteback() error {
 		return err
 	}
 	_, _ = f.SyncTo(info.Size())
-	for startTime := time.Now(); ; {
-		f.writeRequest(max(f.owner.getBacklogUrgency(), int(time.Since(startTime)/syncTimePerUrgency)))
-		if startOffset, _ := f.getBacklog(); startOffset >= info.Size() {
-			break
-		}
+	for startTime, writtenBytes := time.Now(), int64(0); writtenBytes < info.Size(); {
+		writtenBytes, _ = f.writeRequest(max(f.owner.getBacklogUrgency(), int(time.Since(startTime)/syncTimePerUrgency)))
 	}
-	f.requestMutex.Lock() // Waits for the queue's request.
-	defer f.requestMutex.Unlock()
 	return f.getError()
 }
 
-func (f *writebackFile) getBacklog() (startOffset, endOffset int64) {
+func (f *writebackFile) getEndOffset() int64 {
 	f.owner.mutex.Lock()
 	defer f.owner.mutex.Unlock()
-	return f.startOffset, f.endOffset
+	return f.endOffset
 }
 
 // takeRange removes up to maxBytes from the start of the backlog.
@@ -183,23 +184,29 @@ func (f *writebackFile) takeRange(maxBytes int64) (offset, length int64) {
 	return offset, length
 }
 
-// writeRequest writes back the start of the backlog, and returns the delay before the next deferrable request.
-func (f *writebackFile) writeRequest(urgency int) time.Duration {
+// writeRequest writes back the start of the backlog, and returns the offset up to which all requests have ended, with the delay
+// before the next deferrable request.
+func (f *writebackFile) writeRequest(urgency int) (endOffset int64, delay time.Duration) {
+	w := f.owner
+	w.requestSlot <- struct{}{}
+	defer func() { <-w.requestSlot }()
 	f.requestMutex.Lock()
 	defer f.requestMutex.Unlock()
-	urgency = min(urgency, maxRequestUrgency)
+	urgency = min(urgency, w.sizer.maxUrgency)
 	offset, length := f.takeRange(requestBytes << urgency)
 	if length == 0 || f.getError() != nil {
-		return 0
+		return offset + length, 0
 	}
 	startTime := time.Now()
-	if err := f.owner.writeRange(f.File, offset, length); err != nil {
+	if err := w.writeRange(f.File, offset, length); err != nil {
 		f.err.Store(&err)
 	}
-	duration := time.Since(startTime) >> urgency
+	now := time.Now()
+	w.sizer.addRequest(length, now.Sub(startTime), now)
+	duration := now.Sub(startTime) >> urgency
 	if duration <= slowRequestTime {
-		return 0
+		return offset + length, 0
 	}
-	f.owner.lastSlowTime.Store(new(time.Now()))
-	return min(slowDelayFactor*duration, slowPeriod/2) >> urgency
+	w.lastSlowTime.Store(new(now))
+	return offset + length, min(slowDelayFactor*duration, slowPeriod/2) >> urgency
 }

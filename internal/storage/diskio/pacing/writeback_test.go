@@ -143,3 +143,73 @@ func TestCloseEndsWriteback(t *testing.T) {
 		}
 	})
 }
+
+// serialDisk serves requests in the order of their arrival, in simulated time.
+type serialDisk struct {
+	latency        time.Duration
+	bytesPerSecond int64
+
+	mutex    sync.Mutex
+	idleTime time.Time
+}
+
+func (d *serialDisk) writeBytes(length int64) {
+	d.mutex.Lock()
+	if now := time.Now(); d.idleTime.Before(now) {
+		d.idleTime = now
+	}
+	d.idleTime = d.idleTime.Add(time.Duration(length * int64(time.Second) / d.bytesPerSecond))
+	endTime := d.idleTime.Add(d.latency)
+	d.mutex.Unlock()
+	time.Sleep(time.Until(endTime))
+}
+
+func TestConcurrentSyncsLeaveTheDiskToTheLog(t *testing.T) {
+	const filesPerNode, fileBytes, logWriteBytes = 12, 64 << 20, 16 << 10
+	for name, test := range map[string]struct {
+		nodeCount                int
+		latency, maxLogWriteTime time.Duration
+		bytesPerSecond           int64
+		// minUtilization is the least part of bytesPerSecond that the syncs get.
+		minUtilization float64
+	}{
+		"one node":                 {1, 100 * time.Microsecond, 6 * time.Millisecond, 400 << 20, 0.9},
+		"three nodes on one disk":  {3, 100 * time.Microsecond, 10 * time.Millisecond, 400 << 20, 0.9},
+		"fast disk":                {1, 100 * time.Microsecond, 6 * time.Millisecond, 4000 << 20, 0.6},
+		"disk with a high latency": {1, 10 * time.Millisecond, 35 * time.Millisecond, 400 << 20, 0.4},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, startTime := &serialDisk{latency: test.latency, bytesPerSecond: test.bytesPerSecond}, time.Now()
+			var remainingCount atomic.Int64
+			for range test.nodeCount {
+				files := NewWritebackFS()
+				files.writeRange = func(_ vfs.File, _, length int64) error {
+					disk.writeBytes(length)
+					return nil
+				}
+				for range filesPerNode {
+					file := createSparseFile(t, files, fileBytes)
+					remainingCount.Add(1)
+					go func() {
+						defer remainingCount.Add(-1)
+						queueWriteback(t, file, fileBytes)
+						if err := file.SyncData(); err != nil {
+							t.Error(err)
+						}
+					}()
+				}
+			}
+			var maxLogWriteTime time.Duration
+			for ; remainingCount.Load() > 0; time.Sleep(2 * time.Millisecond) {
+				writeStart := time.Now()
+				disk.writeBytes(logWriteBytes)
+				maxLogWriteTime = max(maxLogWriteTime, time.Since(writeStart))
+			}
+			utilization := float64(test.nodeCount*filesPerNode*fileBytes) / time.Since(startTime).Seconds() / float64(test.bytesPerSecond)
+			if maxLogWriteTime > test.maxLogWriteTime || utilization < test.minUtilization {
+				t.Errorf("%s: longest log write %v at a utilization of %.2f, expected %+v", name, maxLogWriteTime, utilization, test)
+			}
+			time.Sleep(slowPeriod)
+		})
+	}
+}
