@@ -34,6 +34,10 @@ const (
 	// The base latency is the lower quartile of the last baseWindowCount windows whose latency the limit did not set.
 	// A node that starts under load has none of those, so its first initialWindowCount windows all count.
 	baseWindowCount, initialWindowCount = 64, 16
+	// A window has the weight rateWeight in limiter.meanRate, and takes as much off limiter.sustainedRate if it shows saturation.
+	rateWeight = 0.125
+	// A cluster that serves rateMargin times limiter.sustainedRate is not short of requests.
+	rateMargin = 1.25
 )
 
 // limiter bounds the cost of the requests in flight.
@@ -42,6 +46,9 @@ const (
 // time out and throughput falls. By Little's law, a change of the cost in flight by rate*d changes the latency of a
 // saturated cluster by d. So after each window the limit is the cost in flight plus gain*rate*(target-latency).
 // Requests that wait for a stalled shard are part of the first term, and leave the room for others unchanged.
+//
+// A slow disk or network raises the latency whatever the load is, and a lower limit would then only leave processors idle.
+// So the limit is at least the cost that sustainedRate has in flight at the present latency.
 type limiter struct {
 	limitBytes [priorityCount]atomic.Int64
 	// windowEndTime is a time of Options.GetTime.
@@ -59,6 +66,8 @@ type limiter struct {
 
 	mutex           sync.Mutex
 	windowStartTime time.Duration
+	// meanRate is a moving average of the cost that starts in a second, and sustainedRate its value when there last was no queue.
+	meanRate, sustainedRate float64
 	// baseSamples holds the mean latencies of windows, the oldest first.
 	baseSamples []time.Duration
 	_           [64]byte
@@ -99,9 +108,11 @@ func (l *limiter) getTargetLatency(priority priority) time.Duration {
 	return baseLatency + queueDelay
 }
 
+func (l *limiter) getLatencyCap() time.Duration { return 2 * l.getTargetLatency(priorityOrdinary) }
+
 // addSample caps latency, so that a slow minority, such as the calls of one shard, cannot bring the mean to the target.
 func (l *limiter) addSample(to *measurement, latency time.Duration) {
-	capped := min(latency, 2*l.getTargetLatency(priorityOrdinary))
+	capped := min(latency, l.getLatencyCap())
 	to.sampleCount++
 	to.latencySum += int64(capped)
 	to.excessSum += int64(latency - capped)
@@ -140,13 +151,18 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	l.recentLatency.Store(int64(latency))
 	if sampleCount > 0 {
 		l.updateBaseLatency(latency, time.Duration(l.excessSum.Swap(0)/sampleCount))
+		l.updateRates(bytesPerSecond, latency)
+	}
+	minLimitBytes := l.minLimitBytes
+	if l.meanRate < l.sustainedRate*rateMargin {
+		minLimitBytes[priorityOrdinary] = max(minLimitBytes[priorityOrdinary], int64(l.sustainedRate*latency.Seconds()))
 	}
 	for priority := range priorityCount {
 		changeBytes := l.minLimitBytes[priority] / probeDivisor
 		if sampleCount > 0 {
 			changeBytes = l.computeChange(priority, bytesPerSecond, latency)
 		}
-		l.limitBytes[priority].Store(max(l.minLimitBytes[priority], min(inFlightBytes, l.getLimit(priority))+changeBytes))
+		l.limitBytes[priority].Store(max(minLimitBytes[priority], min(inFlightBytes, l.getLimit(priority))+changeBytes))
 		l.isBinding[priority].Store(false)
 	}
 	l.startWindow(now)
@@ -157,6 +173,18 @@ func (l *limiter) computeChange(priority priority, bytesPerSecond float64, laten
 	errorSeconds, queueDelay := (target - latency).Seconds(), target-time.Duration(l.baseLatency.Load())
 	gain := min(max(errorSeconds/queueDelay.Seconds(), minGain), 1)
 	return int64(gain*bytesPerSecond*errorSeconds) + l.minLimitBytes[priority]/increaseDivisor
+}
+
+// updateRates lets sustainedRate rise only in a window without a queue. If the cluster can no longer serve that rate, the cost
+// that it allows in flight drives the latency to its cap within a few windows. Only that lowers it while requests wait.
+func (l *limiter) updateRates(bytesPerSecond float64, latency time.Duration) {
+	l.meanRate += rateWeight * (bytesPerSecond - l.meanRate)
+	isBinding := l.isBinding[priorityOrdinary].Load()
+	if isBinding && latency > l.getLatencyCap()*7/8 {
+		l.sustainedRate *= 1 - rateWeight
+	} else if !isBinding && latency <= l.getTargetLatency(priorityDeferred) {
+		l.sustainedRate = l.meanRate
+	}
 }
 
 // updateBaseLatency takes the means of a window's capped latencies and of their excess. It ignores a latency that a limit

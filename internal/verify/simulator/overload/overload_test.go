@@ -114,6 +114,34 @@ func TestLimitFollowsALongerBaseLatency(t *testing.T) {
 	expectUndelayed(t, s, players, 5*time.Second)
 }
 
+// A slow disk adds to every call's latency, and leaves the capacity as it is.
+func TestLatencyThatTheLoadDoesNotCauseHoldsNothingBack(t *testing.T) {
+	t.Parallel()
+	for _, slowLatency := range []time.Duration{100 * time.Millisecond, 150 * time.Millisecond} {
+		s := NewSimulation(21, 4*normalRate, loopbackLatency)
+		players := addPlayers(s, 2*normalRate)
+		s.RunFor(10 * time.Second)
+		s.Cluster.BaseLatency = slowLatency
+		measureFor(s, 10*time.Second, players)
+		expectRate(t, players, 10*time.Second, 0.97*players.Rate)
+		expectAtMost(t, "the longest wait in the gateway", players.Results.QueueDelays.GetPercentile(100), slowLatency)
+		expectAtMost(t, "the number of refusals", players.Results.RefusedCount, 0)
+	}
+}
+
+func TestLimitFollowsALowerCapacity(t *testing.T) {
+	t.Parallel()
+	s := NewSimulation(22, 4*normalRate, loopbackLatency)
+	players := addPlayers(s, 3*normalRate)
+	players.Timeout = time.Second
+	s.RunFor(4 * time.Second)
+	s.Cluster.Capacity = saturatedRate
+	s.RunFor(3 * time.Second)
+	measureFor(s, 2*time.Second, players)
+	expectRate(t, players, 2*time.Second, 0.95*saturatedRate)
+	expectAtMost(t, "the p90 of the wait in the cluster", s.Cluster.QueueDelays.GetPercentile(90), getMaxQueueDelay(loopbackLatency))
+}
+
 func TestThreeTimesTheCapacity(t *testing.T) {
 	runAtEachLatency(t, func(t *testing.T, baseLatency time.Duration) {
 		const capacity, duration = saturatedRate, 30 * time.Second

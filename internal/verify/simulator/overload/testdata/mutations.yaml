@@ -47,7 +47,7 @@
 - name: latency-cap
   test: TestFaultyShardsDoNotDelayCallsToOthers
   file: internal/server/admission/limit.go
-  original: "min(latency, 2*l.getTargetLatency(priorityOrdinary))"
+  original: "min(latency, l.getLatencyCap())"
   mutated: "latency"
 - name: limit-follows-usage
   test: TestThreeTimesTheCapacity
@@ -329,3 +329,18 @@
   file: internal/server/admission/queue.go
   original: "request.Ticket.isInAgeShare = true"
   mutated: ""
+- name: sustained-rate
+  test: TestLatencyThatTheLoadDoesNotCauseHoldsNothingBack
+  file: internal/server/admission/limit.go
+  original: "l.sustainedRate = l.meanRate\n"
+  mutated: "l.sustainedRate = 0\n"
+- name: sustained-rate-only-without-a-queue
+  test: TestFastReadsDoNotHideASaturatedLog
+  file: internal/server/admission/limit.go
+  original: "latency <= l.getTargetLatency(priorityDeferred)"
+  mutated: "true"
+- name: sustained-rate-falls-in-saturation
+  test: TestLimitFollowsALowerCapacity
+  file: internal/server/admission/limit.go
+  original: "l.sustainedRate *= 1 - rateWeight"
+  mutated: "_ = l"
