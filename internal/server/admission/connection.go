@@ -31,6 +31,7 @@ type Connection struct {
 	// outputBytes is the part of PoolResponses that SetOutput has charged.
 	outputBytes int64
 	readCount   uint32
+	refusals    refusalHistory
 	// queuedCount is the number of the connection's ordinary requests in the queue.
 	queuedCount atomic.Int32
 	// mainLane is the connection's lane with the number connectionLane, or nil. The queue's mutex guards changes.
@@ -60,7 +61,11 @@ func (c *Connection) JoinGroup(group *ResponseGroup) { c.group = group }
 
 // AdmitRequest decides on a request that arrives at now. It copies encoded if it queues the request.
 func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Duration) (Ticket, Decision) {
-	if c.mainLane.Load() != nil && !request.IsDeferred && request.getPool() == PoolInteractive {
+	isOrdinary := !request.IsDeferred && request.getPool() == PoolInteractive
+	if isOrdinary && c.isLateRetry(request.Timeout, now) {
+		return Ticket{}, DecisionRefuseQueue
+	}
+	if isOrdinary && c.mainLane.Load() != nil {
 		// The request must not overtake that lane, and meets its other obstacles when it leaves it.
 		return Ticket{}, c.queueRequest(connectionLane, request, encoded, now)
 	}

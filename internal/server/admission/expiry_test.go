@@ -48,3 +48,26 @@ func TestQueuedRequestThatWouldTimeOutDoesNotStart(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryThatWouldTimeOutIsRefused(t *testing.T) {
+	const latency, callTimeout = 100 * time.Millisecond, time.Second
+	node, request := newTestNode(t, Budgets{}), newRequest(0)
+	refused, other := node.connect(1), node.connect(1)
+	ticket := node.expectDecision(refused, &Request{CostBytes: 4 * minLimitBytesPerProcessor, Class: request.Class, IsAction: true}, DecisionStart)
+	request.Timeout = callTimeout
+	node.expectDecision(refused, request, DecisionQueue)
+	node.now = callTimeout / 2
+	refused.FinishRequest(&ticket, node.now-latency, 0)
+	refused.Publish()
+	if due := node.TakeDueRequests(nil, 1); len(due) != 1 || !due[0].IsExpired {
+		t.Fatalf("the due requests are %+v, expected one that has expired", due)
+	}
+
+	request.Timeout = tailLatencyFactor*latency - 1
+	node.expectDecision(refused, request, DecisionRefuseQueue)
+	node.expectDecision(other, request, DecisionStart)
+	request.Timeout++
+	node.expectDecision(refused, request, DecisionStart)
+	node.now, request.Timeout = node.now+maxWait, latency
+	node.expectDecision(refused, request, DecisionStart)
+}

@@ -12,8 +12,6 @@ const (
 	// An ordinary request is refused once it has waited for maxWait or half of its timeout. The other half is for its
 	// execution, so that the shards do no work whose caller has given up.
 	maxWait = 2500 * time.Millisecond
-	// tailLatencyFactor times the mean latency covers nearly all requests.
-	tailLatencyFactor = 4
 	// minSweepInterval bounds the work for a lane whose requests expire out of order.
 	minSweepInterval = 10 * time.Millisecond
 	// quantumBytes is the cost that a lane starts in one turn, so that the responses can share a write.
@@ -52,12 +50,6 @@ func (r *QueuedRequest) getExpiryTime() time.Duration {
 		return r.ArrivalTime + r.Timeout
 	}
 	return r.ArrivalTime + min(r.Timeout/2, maxWait)
-}
-
-// isTooLate reports whether the request would probably time out if it started at now, and took about latency. Its execution would
-// then be wasted. In a long queue all requests start as late as they may, so a long timeout also allows for the tail of latency.
-func (r *QueuedRequest) isTooLate(now, latency time.Duration) bool {
-	return r.ArrivalTime+r.Timeout-now < max(latency*3/2, min(tailLatencyFactor*latency, r.Timeout/2))
 }
 
 // addQueueUsage charges the queue's memory for the request, or with a sign of -1 returns it.
@@ -164,6 +156,7 @@ func (l *lane) takeExpiredRequests(due []QueuedRequest, now time.Duration) []Que
 	l.requests = slices.DeleteFunc(l.requests, func(request QueuedRequest) bool {
 		if request.IsExpired = now >= request.getExpiryTime(); request.IsExpired {
 			request.addQueueUsage(-1)
+			l.connection.refusals.addRefusal(request.Timeout, now)
 			due = append(due, request)
 		} else {
 			l.recordExpiry(request.getExpiryTime())
@@ -212,12 +205,14 @@ func (c *Connection) queueRequest(laneNumber uint32, request *Request, encoded [
 		pool = PoolDeferred
 	}
 	if !c.hasMemory(pool, 0, int64(len(encoded))) {
+		c.refusals.addRefusal(request.Timeout, now)
 		return DecisionRefuseQueue
 	}
 	queued := QueuedRequest{Request: *request, Connection: c, Encoded: encoded, ArrivalTime: now}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !request.IsDeferred && q.wouldExpire(&queued, laneNumber) {
+		c.refusals.addRefusal(request.Timeout, now)
 		return DecisionRefuseQueue
 	}
 	queued.addQueueUsage(1)
@@ -328,7 +323,9 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 		if obstacle != noLane {
 			c.queue.addRequest(obstacle, first)
 		} else {
-			if !first.IsExpired {
+			if first.IsExpired {
+				served.connection.refusals.addRefusal(first.Timeout, now)
+			} else {
 				startedBytes += int64(first.Ticket.costBytes)
 			}
 			if served.number == connectionLane {

@@ -339,6 +339,11 @@
   file: internal/server/admission/limit.go
   original: "latency <= l.getTargetLatency(priorityDeferred)"
   mutated: "true"
+- name: late-retry
+  test: TestRetryThatWouldTimeOutIsRefused
+  file: internal/server/admission/late_start.go
+  original: "return timeout < refusedTimeout &&"
+  mutated: "return false &&"
 - name: sustained-rate-falls-in-saturation
   test: TestLimitFollowsALowerCapacity
   file: internal/server/admission/limit.go
