@@ -95,11 +95,17 @@ func (c *Controller) observeLane(scanned *lane) {
 		stats.isInScan, stats.nextOldestTime = true, never
 		c.queue.scannedCredentials = append(c.queue.scannedCredentials, scanned.credential)
 	}
-	if len(scanned.requests) == 0 || scanned.arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane || scanned.number == deferredLane {
+	arrivalTime := scanned.arrivalTime
+	if scanned.number == deferredLane {
+		// These requests have also waited in their client, so they are older than any ordinary one.
+		arrivalTime -= maxWait
+	}
+	if len(scanned.requests) == 0 || arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane ||
+		scanned.number == deferredLane && !c.queue.deferredShare.usesOrdinaryLimit {
 		return
 	}
 	if !scanned.connection.isFlooding(c.hashKey(scanned.requests[0].Key)) {
-		stats.nextOldestTime = scanned.arrivalTime
+		stats.nextOldestTime = arrivalTime
 	}
 }
 
@@ -116,8 +122,13 @@ func (c *Connection) isFlooding(keyHash uint32) bool {
 }
 
 // hasCapacityByAge reports whether a request of owner that arrived at arrivalTime may start for its age, unless it is flooding.
-// It has a quantum more headroom than the lightest connection, which would otherwise take whatever becomes free.
 func (c *Controller) hasCapacityByAge(owner *credential, arrivalTime time.Duration, slackBytes int64) bool {
-	return owner.waits.isOldest(arrivalTime) && owner.ageShareBytes.Load()-slackBytes < owner.usage[PoolInteractive].Load()/ageShareDivisor &&
+	return owner.waits.isOldest(arrivalTime) && c.hasAgeShare(owner, slackBytes)
+}
+
+// hasAgeShare reports whether the old requests of owner hold less than their share, and the limit allows one more.
+// They have a quantum more headroom than the lightest connection, which would otherwise take whatever becomes free.
+func (c *Controller) hasAgeShare(owner *credential, slackBytes int64) bool {
+	return owner.ageShareBytes.Load()-slackBytes < owner.usage[PoolInteractive].Load()/ageShareDivisor &&
 		c.computeHeadroom(owner)+(reserveDivisor+scopeCount)*(quantumBytes+slackBytes) > 0
 }

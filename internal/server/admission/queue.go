@@ -291,7 +291,7 @@ func (c *Controller) isDeferredLimitReached(owner *credential, slackBytes int64)
 	if isReached {
 		c.limiter.markBinding(priorityOrdinary)
 	}
-	return isReached
+	return isReached && !c.hasAgeShare(owner, slackBytes)
 }
 
 // serveTurn begins or continues the turn of served. That of deferred requests lasts for all that wait at its start, so a client's
@@ -360,8 +360,9 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 			connection.credential.waits.startedBytes += request.getQueuedBytes()
 		}
 	case c.isDeferredLimitReached(connection.credential, slackBytes),
-		// Under the ordinary limit, the backlog of a flood is shared like the flood.
-		c.queue.deferredShare.usesOrdinaryLimit && connection.findObstacle(&request.Ticket, 0) != noLane,
+		// Beyond the share of the oldest requests, the backlog of a flood is shared like the flood.
+		c.queue.deferredShare.usesOrdinaryLimit && connection.findObstacle(&request.Ticket, 0) != noLane &&
+			(!c.hasAgeShare(connection.credential, slackBytes) || connection.isFlooding(request.Ticket.keyHash)),
 		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
 		obstacle = deferredLane
 	default:

@@ -9,12 +9,16 @@ import (
 
 // runOutage lets all shards refuse calls for outageDuration, and returns the longest wait of a call of groups.
 func runOutage(s *Simulation, outageDuration time.Duration, groups ...*Group) (longestWait time.Duration) {
+	return runOutageWithDrain(s, outageDuration, 4*outageDuration, groups...)
+}
+
+func runOutageWithDrain(s *Simulation, outageDuration, drainDuration time.Duration, groups ...*Group) (longestWait time.Duration) {
 	for shard := range ShardCount {
 		s.Cluster.Faults[shard] = FaultNoQuorum
 	}
 	s.RunFor(outageDuration)
 	s.Cluster.Faults = [ShardCount]Fault{}
-	measureFor(s, 4*outageDuration, groups...)
+	measureFor(s, drainDuration, groups...)
 	for _, group := range groups {
 		longestWait = max(longestWait, group.Results.Latencies.GetPercentile(100))
 	}
@@ -48,4 +52,14 @@ func TestLargeClientsServeTheirBacklogByAge(t *testing.T) {
 	groups := addSkewedPlayers(s, saturatedRate*2/5, time.Minute)
 	s.RunFor(3 * time.Second)
 	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, groups...), outageDuration+4500*time.Millisecond)
+}
+
+// While the nodes replay their logs, the queue of new calls is long too, and must not take the share of the oldest requests.
+func TestBacklogIsOlderThanTheQueueOfNewCalls(t *testing.T) {
+	t.Parallel()
+	const rate, outageDuration, replayDuration = 2 * normalRate, 4 * time.Second, 5 * time.Second
+	s := NewRestartedSimulation(9, 0.6*rate, loopbackLatency, admission.NodeRecoveryTime)
+	groups := addSkewedPlayers(s, rate, time.Minute)
+	s.Schedule(outageDuration+replayDuration, func() { s.Cluster.Capacity = 1.25 * rate })
+	expectAtMost(t, "the longest wait", runOutageWithDrain(s, outageDuration, 27*time.Second, groups...), 2*(outageDuration+replayDuration))
 }

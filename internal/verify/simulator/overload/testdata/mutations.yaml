@@ -344,6 +344,11 @@
   file: internal/server/admission/late_start.go
   original: "return timeout < refusedTimeout &&"
   mutated: "return false &&"
+- name: deferred-requests-are-the-oldest
+  test: TestBacklogIsOlderThanTheQueueOfNewCalls
+  file: internal/server/admission/age.go
+  original: "scanned.number == deferredLane && !c.queue.deferredShare.usesOrdinaryLimit"
+  mutated: "scanned.number == deferredLane"
 - name: sustained-rate-falls-in-saturation
   test: TestLimitFollowsALowerCapacity
   file: internal/server/admission/limit.go
