@@ -14,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -21,15 +22,16 @@ const commitDelay = time.Millisecond
 
 // testCluster runs each shard on one replica whose log commits an entry after commitDelay.
 type testCluster struct {
-	merges       MergeCombiner
-	t            *testing.T
-	environment  *environment.Environment
-	runtime      platform.Runtime
-	fs           vfs.FS
-	slotMap      *command.SlotMap
-	groups       map[command.ShardID]*testGroup
-	requestCount uint64
-	lastAccount  uint64
+	historyOptions history.Options
+	merges         MergeCombiner
+	t              *testing.T
+	environment    *environment.Environment
+	runtime        platform.Runtime
+	fs             vfs.FS
+	slotMap        *command.SlotMap
+	groups         map[command.ShardID]*testGroup
+	requestCount   uint64
+	lastAccount    uint64
 }
 
 type testGroup struct {
@@ -105,6 +107,7 @@ func (c *testCluster) openShard(id command.ShardID, genesis []byte, index uint64
 	group := &testGroup{queue: c.runtime.NewQueue("apply"), index: index, hasMajority: true}
 	options := Options{Runtime: c.runtime, FS: c.fs, Packets: c, Cluster: c, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }, OnSplit: c.startChild}
 	options.Merges, options.HasCachedFiles = &c.merges, index > 0
+	options.History = c.historyOptions
 	var err error
 	if group.server, _, err = Open(options, replica.GroupID(id), getDirectory(id), genesis, group); err != nil {
 		c.t.Fatal(err)

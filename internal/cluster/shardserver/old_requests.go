@@ -117,6 +117,7 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		l.server.addUnknownShards(response.GetSession(), l.slotMap)
 	}
 	if response == nil {
+		l.call.SlotPool = lookupSlots
 		l.server.submitCalls([]routing.Call{l.call})
 		return
 	}

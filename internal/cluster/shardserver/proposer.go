@@ -99,8 +99,9 @@ type proposer struct {
 	reads, confirming []routing.Call
 	isConfirming      bool
 	// hints wait only for the apply queue.
-	hints []routing.Call
-	usage callUsage
+	hints  []routing.Call
+	usage  callUsage
+	orders [routing.ClassCount]backlogOrder
 	// moves has a mutex of its own.
 	moves        *movequeue.Queue
 	bulkThrottle bulkThrottle
@@ -151,10 +152,10 @@ func (s *Server) submitCalls(calls []routing.Call) {
 }
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
-	header := command.PeekHeader(call.Payload)
+	header, hasBeenLookedUp := command.PeekHeader(call.Payload), call.SlotPool == lookupSlots
 	call.SlotPool, call.WideLegCount = selectSlotPool(header.Type, call.Sink), 0
 	call.IdentifyLocation()
-	if !p.usage.hasCapacity(&call) || !header.IsUnlogged() && !p.admitToBacklog(&call, now) {
+	if !p.usage.hasCapacity(&call) || !p.passesBacklog(&call, header.IsUnlogged(), hasBeenLookedUp, now) {
 		return false
 	}
 	p.usage.addOutstandingCalls(&call, 1)

@@ -175,7 +175,7 @@ func (l *Log) waitForArchive(err error) bool {
 // about the wall time now, and whether no run may have it, as one that was first sent before its own time. The runs
 // index every deleted segment, so the check of such an ID needs no archive. The method is safe on any goroutine.
 func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int64) bool {
-	milliseconds, isTimeOrdered := getRequestTime(requestID[:])
+	milliseconds, isTimeOrdered := GetRequestTime(requestID[:])
 	if !isTimeOrdered || milliseconds <= l.sealedTimestamp.Load()/nanosecondsPerMillisecond || milliseconds > now/nanosecondsPerMillisecond+maxRequestLeadMs {
 		return false
 	}

@@ -74,7 +74,7 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 		copy(input[8:], requestID)
 	}
 	hash := xxh3.Hash(input[:])
-	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < maxOrderedTime {
+	if milliseconds, isTimeOrdered := GetRequestTime(requestID); isTimeOrdered && milliseconds < maxOrderedTime {
 		return uint64(milliseconds)<<requestHashBits | hash%(1<<requestHashBits)
 	}
 	return unorderedRequestBit | hash

@@ -37,7 +37,7 @@ func selectBit(condition bool, bit uint64) uint64 {
 }
 
 func getRecordMask(record *meridianv1.TransactionRecord) uint64 {
-	_, isTimeOrdered := getRequestTime(record.RequestId)
+	_, isTimeOrdered := GetRequestTime(record.RequestId)
 	mask := selectBit(record.Actor != 0, hasActor) |
 		selectBit(isTimeOrdered, hasTimeOrderedRequestID) |
 		selectBit(!isTimeOrdered && len(record.RequestId) > 0, hasOpaqueRequestID) |
@@ -81,7 +81,7 @@ func appendRequest(buffer []byte, record *meridianv1.TransactionRecord, mask uin
 		buffer = codec.AppendUint(buffer, record.Actor)
 	}
 	if mask&hasTimeOrderedRequestID != 0 {
-		milliseconds, _ := getRequestTime(record.RequestId)
+		milliseconds, _ := GetRequestTime(record.RequestId)
 		buffer = codec.AppendInt(buffer, record.Timestamp/nanosecondsPerMillisecond-milliseconds)
 		buffer = append(buffer, record.RequestId[requestTimeBytes:]...)
 	}

@@ -157,8 +157,8 @@ func (c *recordContext) getContainerBase() uint64 {
 	return c.itemID
 }
 
-// getRequestTime returns the Unix milliseconds of requestID, and whether it is a UUIDv7.
-func getRequestTime(requestID []byte) (milliseconds int64, isTimeOrdered bool) {
+// GetRequestTime returns the Unix milliseconds of requestID, and whether it is a UUIDv7.
+func GetRequestTime(requestID []byte) (milliseconds int64, isTimeOrdered bool) {
 	if len(requestID) != requestIDBytes || requestID[requestTimeBytes]>>4 != 7 {
 		return 0, false
 	}

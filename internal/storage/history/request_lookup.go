@@ -152,7 +152,7 @@ func (l *Log) screenOwnRecords(actor uint64, requestID command.RequestID, now in
 		// Another replica may have dropped a record that is in no run here.
 		return nil, l.IsRecentRequest(actor, requestID, now)
 	}
-	if milliseconds, isTimeOrdered := getRequestTime(requestID[:]); isTimeOrdered && current.maxRequestTime < milliseconds && milliseconds < maxOrderedTime {
+	if milliseconds, isTimeOrdered := GetRequestTime(requestID[:]); isTimeOrdered && current.maxRequestTime < milliseconds && milliseconds < maxOrderedTime {
 		return nil, true
 	}
 	key := makeRequestKey(actor, requestID[:])
