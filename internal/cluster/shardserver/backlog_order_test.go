@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 // saturatedLeader offers calls to a proposer that logs one share in each step. A refused call returns after a random delay.
@@ -131,6 +132,36 @@ func (c *testCluster) fillRuns(account uint64) {
 
 func (s *Server) countLookups() int {
 	return s.proposer.usage.slots[routing.ClassInteractive][lookupSlots].GetTotalAmount()
+}
+
+func TestNewShardNeedsNoLookupForItsParentsBacklog(t *testing.T) {
+	c := newTestCluster(t)
+	c.runtime.ClusterVersion().Raise(clusterversion.Latest, clusterversion.Latest)
+	c.historyOptions.MemtablePostingCount = 16 << 10
+	c.reopenFirstShard(c.historyOptions, true)
+	kept, moved := command.SlotRange{Last: 4095}, command.SlotRange{First: 4096, Last: 8191}
+	next := &command.SlotMap{Version: 2, Ranges: []command.ShardRange{{Shard: 1, Slots: kept}, {Shard: 3, Slots: moved}, c.slotMap.Ranges[1]}}
+	account := c.newAccount(moved)
+	committed, delayed := c.newDelayedMint(account), c.newDelayedMint(account)
+	expected := c.execute(committed).Action
+	c.fillRuns(account)
+	c.groups[1].server.PrepareSplit(next.Version)
+	c.environment.RunFor(time.Second)
+	c.groups[1].server.ProposeSplit(shard.Split{SlotMap: next, Child: 3})
+	if !c.environment.RunUntil(func() bool { return c.groups[3] != nil }, time.Second) {
+		t.Fatal("the shard has not split")
+	}
+	c.environment.RunFor(time.Second)
+	call := c.start(delayed)
+	if count := c.groups[3].server.countLookups(); count != 0 {
+		t.Errorf("the new shard started %d lookups, expected 0", count)
+	}
+	if c.waitForReply(call, time.Second); call.response.Action == nil {
+		t.Errorf("the delayed request has status %v and response %v", call.status, &call.response)
+	}
+	if repeated := c.execute(committed).Action; !repeated.EqualVT(expected) {
+		t.Errorf("the repeat has result %v, expected %v", repeated, expected)
+	}
 }
 
 func TestCallThatTheQueueRefusesNeedsNoLookup(t *testing.T) {

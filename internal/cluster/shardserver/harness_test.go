@@ -120,6 +120,7 @@ func (c *testCluster) startChild(child Child, done func()) {
 	if err := c.fs.Rename(child.Directory, getDirectory(child.Child)); err != nil {
 		c.t.Fatal(err)
 	}
+	c.historyOptions.RecentRequests = child.RecentRequests
 	c.openShard(child.Child, nil, child.Index)
 	c.slotMap = child.SlotMap
 	done()

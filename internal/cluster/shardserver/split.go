@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // splitDirectoryName is the subdirectory in which a replica prepares its child's state.
@@ -23,6 +24,8 @@ type Child struct {
 	// Directory is the child's checkpoint, as of the parent's entry at Index.
 	Directory string
 	Index     uint64
+	// RecentRequests is history.Options.RecentRequests for the child's first open on this node, or nil.
+	RecentRequests *history.RecentRequests
 }
 
 // deferDuringHandOver reports whether the state of a split or a merge is being handed over, and if so runs task afterwards.
@@ -46,6 +49,7 @@ func (s *Server) handOverSplit() {
 	child := Child{Parent: s.id, Split: *s.shard.GetTakenSplit(), Directory: s.options.FS.PathJoin(s.directory, splitDirectoryName), Index: s.appliedIndex}
 	s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
 		prepared := s.nextSplit.segmentCopy
+		child.RecentRequests = s.history.CopyRecentRequests(s.checkpoints.durable.historyState)
 		exportHistory := func(state []byte, directory string) error {
 			return s.history.ExportWithCopy(state, directory, prepared)
 		}

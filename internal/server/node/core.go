@@ -103,8 +103,7 @@ type Core struct {
 	isBusy    atomic.Bool
 	// busyShardsEndTime is the monotonic time until which the node leads busy shards.
 	busyShardsEndTime atomic.Int64
-	// derivedShard is the result of the last split or merge, until it is opened.
-	derivedShard atomic.Uint32
+	derivedShards     derivedShards
 
 	mutex    sync.Mutex
 	machines map[command.ShardID]*shardMachine
@@ -277,7 +276,8 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	options.Runtime, options.GetTimeBounds = c.clock, c.clock.GetTimeBounds
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
-	options.SendReturnPaths, options.HasCachedFiles = c.router.SendReturnPaths, c.derivedShard.CompareAndSwap(uint32(id), 0)
+	options.SendReturnPaths = c.router.SendReturnPaths
+	options.History.RecentRequests, options.HasCachedFiles = c.derivedShards.takeChild(command.ShardID(id))
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {
 		return nil, checkpoint, err
@@ -348,7 +348,7 @@ func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
 
 func (c *Core) createChild(child shardserver.Child, done func()) {
 	c.router.SetSlotMap(child.SlotMap)
-	c.derivedShard.Store(uint32(child.Child))
+	c.derivedShards.addChild(child)
 	parent := replica.GroupID(child.Parent)
 	options := replica.BootstrapOptions{Group: replica.GroupID(child.Child), Parent: &parent, Directory: child.Directory, Index: child.Index}
 	c.agent.BootstrapChild(options, child.Metadata, done)

@@ -45,6 +45,8 @@ type Options struct {
 	SegmentBytes int64
 	// MemtablePostingCount is the number of index entries that are written as one run. 0 means 262,144.
 	MemtablePostingCount int
+	// RecentRequests, if it is not nil, is from the log of which this one is an export. Open takes ownership of it.
+	RecentRequests *RecentRequests
 }
 
 // Open opens the log in options.Directory as of encodedState, which a Sync returned, and discards
@@ -81,6 +83,7 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 		}
 		return nil, err
 	}
+	l.recentRequests.inheritKeys(options.RecentRequests, encodedState)
 	for _, listed := range l.listLogs() {
 		listed.startFetchedIndexCheck()
 	}

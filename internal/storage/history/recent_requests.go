@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 )
@@ -33,6 +34,39 @@ type requestGeneration struct {
 	maxKey uint64
 	// This generation and the newer ones have all keys from firstAddress on. It is maxAddress while the generation is empty.
 	firstAddress recordAddress
+}
+
+// RecentRequests is a copy of the request IDs that a log remembers. A log that opens without one needs a search for each
+// request that is older than its runs, so the new shard of a split would work off its parent's backlog at a fraction of its capacity.
+type RecentRequests struct {
+	encodedState []byte
+	requests     recentRequests
+}
+
+// CopyRecentRequests returns Options.RecentRequests for an export of encodedState, which a Sync of this log has returned.
+func (l *Log) CopyRecentRequests(encodedState []byte) *RecentRequests {
+	copied := &RecentRequests{encodedState: encodedState}
+	copied.requests.takeKeys(&l.recentRequests)
+	copied.requests.generations = slices.Clone(copied.requests.generations)
+	for index := range copied.requests.generations {
+		generation := &copied.requests.generations[index]
+		generation.keys = slices.Clone(generation.keys)
+	}
+	return copied
+}
+
+// inheritKeys disregards a source that is nil, that has been used, or that is for another state than encodedState.
+func (r *recentRequests) inheritKeys(source *RecentRequests, encodedState []byte) {
+	if source != nil && source.requests.generations != nil && bytes.Equal(source.encodedState, encodedState) {
+		r.takeKeys(&source.requests)
+		source.requests.generations = nil
+	}
+}
+
+// takeKeys makes r equal to source, with which it then shares its generations.
+func (r *recentRequests) takeKeys(source *recentRequests) {
+	r.generations, r.keyCount, r.delayedKeyCount = source.generations, source.keyCount, source.delayedKeyCount
+	r.maxForgottenKey.Store(source.maxForgottenKey.Load())
 }
 
 // allocateGenerations gives each generation filterBytes, a length of a bloomFilter.

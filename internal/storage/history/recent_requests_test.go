@@ -78,3 +78,25 @@ func TestRecentRequestsCoverAGrowingBacklog(t *testing.T) {
 		t.Errorf("%d generations after the backlog, expected %d", len(recent.generations), minRequestGenerationCount)
 	}
 }
+
+func TestRecentRequestsAreInheritedOnceAndOnlyWithTheirState(t *testing.T) {
+	const addedKey, otherKey, laterKey = 5 << requestHashBits, 6 << requestHashBits, 7 << requestHashBits
+	parent := &Log{}
+	parent.recentRequests.allocateGenerations(1024)
+	parent.recentRequests.addKey(addedKey, 0)
+	copied := parent.CopyRecentRequests([]byte("state"))
+	for _, test := range []struct {
+		state       string
+		isInherited bool
+	}{{"other", false}, {"state", true}, {"state", false}} {
+		child := new(recentRequests)
+		child.allocateGenerations(1024)
+		child.forgetKeys(otherKey)
+		if child.inheritKeys(copied, []byte(test.state)); child.isNew(addedKey) || child.isNew(otherKey) != test.isInherited {
+			t.Errorf("%+v: the added key is new: %t; another is: %t", test, child.isNew(addedKey), child.isNew(otherKey))
+		}
+		if child.addKey(laterKey, 1); parent.recentRequests.generations[0].keys.mayContain(laterKey) {
+			t.Errorf("%+v: the child shares its filter with the parent", test)
+		}
+	}
+}
