@@ -95,17 +95,11 @@ func (c *Controller) observeLane(scanned *lane) {
 		stats.isInScan, stats.nextOldestTime = true, never
 		c.queue.scannedCredentials = append(c.queue.scannedCredentials, scanned.credential)
 	}
-	arrivalTime := scanned.arrivalTime
-	if scanned.number == deferredLane {
-		// These requests have also waited in their client, so they are older than any ordinary one.
-		arrivalTime -= maxWait
-	}
-	if len(scanned.requests) == 0 || arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane ||
-		scanned.number == deferredLane && !c.queue.deferredShare.usesOrdinaryLimit {
+	if len(scanned.requests) == 0 || scanned.arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane || scanned.number == deferredLane {
 		return
 	}
 	if !scanned.connection.isFlooding(c.hashKey(scanned.requests[0].Key)) {
-		stats.nextOldestTime = arrivalTime
+		stats.nextOldestTime = scanned.arrivalTime
 	}
 }
 

@@ -54,7 +54,7 @@ func TestLargeClientsServeTheirBacklogByAge(t *testing.T) {
 	expectAtMost(t, "the longest wait", runOutage(s, outageDuration, groups...), outageDuration+4500*time.Millisecond)
 }
 
-// While the nodes replay their logs, the queue of new calls is long too, and must not take the share of the oldest requests.
+// While the nodes replay their logs, the queue of new calls is long too, and must not take the whole share of the oldest requests.
 func TestBacklogIsOlderThanTheQueueOfNewCalls(t *testing.T) {
 	t.Parallel()
 	const rate, outageDuration, replayDuration = 2 * normalRate, 4 * time.Second, 5 * time.Second

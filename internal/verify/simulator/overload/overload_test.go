@@ -129,6 +129,17 @@ func TestLatencyThatTheLoadDoesNotCauseHoldsNothingBack(t *testing.T) {
 	}
 }
 
+func TestStartOfAnOverloadIsNoSustainedRate(t *testing.T) {
+	t.Parallel()
+	s := NewSimulation(24, 2*normalRate, loopbackLatency)
+	players := addPlayers(s, normalRate)
+	s.RunFor(3 * time.Second)
+	players.Rate = 2.4 * normalRate
+	s.RunFor(time.Second)
+	measureFor(s, 2*time.Second)
+	expectAtMost(t, "the p90 of the wait in the cluster", s.Cluster.QueueDelays.GetPercentile(90), getMaxQueueDelay(loopbackLatency))
+}
+
 func TestLimitFollowsALowerCapacity(t *testing.T) {
 	t.Parallel()
 	s := NewSimulation(22, 4*normalRate, loopbackLatency)
@@ -246,6 +257,20 @@ func TestFaultyShardsDoNotDelayCallsToOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cluster has never sustained this load, so only the cap on latencies keeps the limit from falling.
+func TestSlowShardsDoNotDelayALoadThatHasRisen(t *testing.T) {
+	t.Parallel()
+	s := NewSimulation(23, 4*normalRate, loopbackLatency)
+	affected, others := addPlayers(s, 0), addPlayers(s, normalRate/10)
+	affected.Keys, others.Keys = listKeys(0, ShardCount/4), listKeys(ShardCount/4, ShardCount)
+	s.RunFor(10 * time.Second)
+	for shard := range ShardCount / 4 {
+		s.Cluster.Faults[shard] = FaultSlow
+	}
+	affected.Rate, others.Rate = normalRate/4, normalRate*3/4
+	expectUndelayed(t, s, others, 4*time.Second)
 }
 
 func TestCallsStartAfterAStalledShardHasFilledTheLimit(t *testing.T) {

@@ -45,7 +45,7 @@
   original: "(latency + excess) * 5 / 4"
   mutated: "latency * 5 / 4"
 - name: latency-cap
-  test: TestFaultyShardsDoNotDelayCallsToOthers
+  test: TestSlowShardsDoNotDelayALoadThatHasRisen
   file: internal/server/admission/limit.go
   original: "min(latency, l.getLatencyCap())"
   mutated: "latency"
@@ -335,7 +335,7 @@
   original: "l.sustainedRate = l.meanRate\n"
   mutated: "l.sustainedRate = 0\n"
 - name: sustained-rate-only-without-a-queue
-  test: TestFastReadsDoNotHideASaturatedLog
+  test: TestStartOfAnOverloadIsNoSustainedRate
   file: internal/server/admission/limit.go
   original: "latency <= l.getTargetLatency(priorityDeferred)"
   mutated: "true"
@@ -344,11 +344,11 @@
   file: internal/server/admission/late_start.go
   original: "return timeout < refusedTimeout &&"
   mutated: "return false &&"
-- name: deferred-requests-are-the-oldest
+- name: deferred-requests-start-by-age
   test: TestBacklogIsOlderThanTheQueueOfNewCalls
-  file: internal/server/admission/age.go
-  original: "scanned.number == deferredLane && !c.queue.deferredShare.usesOrdinaryLimit"
-  mutated: "scanned.number == deferredLane"
+  file: internal/server/admission/queue.go
+  original: "(!c.hasAgeShare(connection.credential, slackBytes) ||"
+  mutated: "(true ||"
 - name: sustained-rate-falls-in-saturation
   test: TestLimitFollowsALowerCapacity
   file: internal/server/admission/limit.go
