@@ -48,7 +48,7 @@ func (g *group) storeEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 	if len(entries) > 0 || !g.writer.hasTermAndVote(g.hardState) {
 		records = make([]wal.Record, 0, len(entries)+1)
 		for _, entry := range entries {
-			records = append(records, encodeEntry(g.id, entry))
+			records = append(records, g.host.encodeEntryRecord(g.id, entry))
 			g.lastEntry = getEntryID(entry)
 			if entry.GetType() != raftpb.EntryNormal {
 				g.lastChangeIndex = max(g.lastChangeIndex, entry.GetIndex())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
@@ -39,6 +40,8 @@ const (
 	recordLogBase recordKind = 10
 	// recordLogReaders holds the positions of all log readers, and replaces the previous one. Its group ID is 0.
 	recordLogReaders recordKind = 11
+	// recordCompressedEntry is a recordEntry whose data is an S2 block, from clusterversion.Version7 on.
+	recordCompressedEntry recordKind = 12
 )
 
 // startRecord is the first record that a process writes.
@@ -165,12 +168,20 @@ func encodeFormerReplicas(group GroupID, ids []ID) wal.Record {
 // readEntryData returns the data of the entry records at locations. It blocks on the disk.
 func readEntryData(log *wal.Log, locations []wal.Location) ([][]byte, error) {
 	records, err := log.Read(locations)
+	if err != nil {
+		return nil, err
+	}
 	for index, record := range records {
 		reader := codec.NewReader(record[1:])
 		reader.Uint()
-		records[index] = readEntry(&reader).GetData()
+		entry := readEntry(&reader)
+		if records[index] = entry.GetData(); recordKind(record[0]) == recordCompressedEntry {
+			if records[index], err = s2.Decode(nil, entry.GetData()); err != nil {
+				return nil, fmt.Errorf("decompress entry %d: %w: %w", entry.GetIndex(), platform.ErrCorrupt, err)
+			}
+		}
 	}
-	return records, err
+	return records, nil
 }
 
 // replayState accumulates the records of a log. Because old segments are released, a replica's entries may
@@ -212,7 +223,7 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 		delete(s.removedGroups, group)
 	case recordHardState:
 		s.getReplica(group).hardState = hardState{reader.Uint(), reader.Uint(), reader.Uint()}
-	case recordEntry:
+	case recordEntry, recordCompressedEntry:
 		entry := readEntry(&reader)
 		if entry.GetIndex() == 0 {
 			reader.Fail()
@@ -220,6 +231,11 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 		}
 		if entryType := entry.GetType(); entryType > entryBranch {
 			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected 0 to %d", group, entry.GetIndex(), entryType, entryBranch)
+		}
+		if kind == recordCompressedEntry {
+			if err := replaceWithPlaceholder(entry); err != nil {
+				return fmt.Errorf("group %d: %w", group, err)
+			}
 		}
 		s.getReplica(group).log.replayEntry(entry, location)
 	case recordClearLog:
@@ -240,7 +256,7 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	case recordLogBase:
 		s.logBases[group] = readEntryID(&reader)
 	default:
-		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordLogReaders)
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordCompressedEntry)
 	}
 	return reader.Err()
 }

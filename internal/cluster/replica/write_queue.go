@@ -11,6 +11,14 @@ import (
 // A node without replicas writes nothing, and would get none while it reported the latency of a past stall.
 const latencyExpiryTime = 10 * time.Second
 
+// The log is saturated for saturationPeriod after a sync of saturatedSyncBytes at an averageLatency of saturatedLatency. The period
+// outlasts the relief that compression brings.
+const (
+	saturatedSyncBytes = 128 << 10
+	saturatedLatency   = 4 * time.Millisecond
+	saturationPeriod   = 5 * time.Second
+)
+
 // writeQueue tracks the loop's writes to the write-ahead log until they are durable.
 type writeQueue struct {
 	// records and firstSegment form the next append, which is atomic.
@@ -21,19 +29,24 @@ type writeQueue struct {
 	flushedCount int
 	// averageLatency is a moving average of the time from flush to completion. Its last sample is from completionTime.
 	averageLatency, completionTime time.Duration
+	saturationEndTime              time.Duration
 }
 
 type pendingWrite struct {
-	recordCount int
-	flushTime   time.Duration
-	done        func([]wal.Location)
+	recordCount, payloadBytes int
+	flushTime                 time.Duration
+	done                      func([]wal.Location)
 }
 
 // addRecords queues records. done, which may be nil, receives their locations once they and all earlier
 // records are durable. records may be empty only while an earlier write is pending.
 func (q *writeQueue) addRecords(done func([]wal.Location), records ...wal.Record) {
 	q.records = append(q.records, records...)
-	q.pending = append(q.pending, pendingWrite{recordCount: len(records), done: done})
+	write := pendingWrite{recordCount: len(records), done: done}
+	for _, record := range records {
+		write.payloadBytes += len(record.Payload)
+	}
+	q.pending = append(q.pending, write)
 }
 
 func (q *writeQueue) flush(log *wal.Log, now time.Duration) {
@@ -56,17 +69,23 @@ func (q *writeQueue) complete(locations []wal.Location, now time.Duration) {
 	}
 	q.averageLatency += (now - q.pending[0].flushTime - q.averageLatency) / 8
 	q.completionTime = now
-	completedCount := 0
+	completedCount, completedBytes := 0, 0
 	for ; completedCount < len(q.pending) && q.pending[completedCount].recordCount <= len(locations); completedCount++ {
 		write := q.pending[completedCount]
 		if write.done != nil {
 			write.done(locations[:write.recordCount])
 		}
-		locations = locations[write.recordCount:]
+		locations, completedBytes = locations[write.recordCount:], completedBytes+write.payloadBytes
+	}
+	if completedBytes >= saturatedSyncBytes && q.averageLatency >= saturatedLatency {
+		q.saturationEndTime = now + saturationPeriod
 	}
 	q.pending = slices.Delete(q.pending, 0, completedCount)
 	q.flushedCount = max(0, q.flushedCount-completedCount)
 }
+
+// isSaturated reports whether large writes have recently waited for the disk.
+func (q *writeQueue) isSaturated(now time.Duration) bool { return now < q.saturationEndTime }
 
 // getOldestAge returns how long the oldest write has waited, or 0.
 func (q *writeQueue) getOldestAge(now time.Duration) time.Duration {
