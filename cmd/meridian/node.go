@@ -36,7 +36,9 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--memory-limit %q: expected a size such as 4GiB", memoryLimit)
 			}
-			config.MemoryLimitBytes = int64(limitBytes)
+			if config.MemoryLimitBytes = int64(limitBytes); !command.Flags().Changed("memory-limit") {
+				config.MemoryCeilingBytes = int64(node.FindDefaultMemoryCeiling())
+			}
 			// An empty variable would otherwise put the node in a rack of its own for good.
 			if _, err := os.Stat(filepath.Join(config.DataDirectory, clusterdir.IdentityFileName)); err != nil && command.Flags().Changed("rack") && config.Rack == "" {
 				return errors.New("--rack is empty: expected the name of a rack or zone, or omit the flag to use the machine's name")
@@ -70,7 +72,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.Site, "site", "", "name of this rack's data center or region (default the one that the node last declared)")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "client addresses of one or more nodes of the cluster")
 	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
-	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.FindDefaultMemoryLimit()), "memory that the process aims to stay within")
+	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.FindDefaultMemoryLimit()), "memory that the process aims to stay within; without the flag, online players may take up to half of its cgroup or machine")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.RoundInterval, "round-interval", 0, "length of a round at full load, equal on all nodes (default from the cores and the cluster's size)")
 	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")

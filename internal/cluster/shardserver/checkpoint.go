@@ -91,6 +91,8 @@ type checkpointState struct {
 	// hasForeignRows is true from a split until the next checkpoint deletes the other shard's rows.
 	hasForeignRows bool
 	exportCount    atomic.Int32
+	// batchFraction is the size of the last checkpoint's batch relative to the memory of its rows.
+	batchFraction float64
 }
 
 // activeCheckpoint is a checkpoint in progress. The rows are written in short steps between log
@@ -229,6 +231,8 @@ func (s *Server) commitCheckpoint(active *activeCheckpoint) {
 }
 
 func (s *Server) finishCheckpoint(active *activeCheckpoint) {
+	_, _, checkpointBytes := s.shard.GetMemoryUsage()
+	s.checkpoints.batchFraction = min(1, float64(active.batchBytes)/float64(checkpointBytes+minColdLimitBytes))
 	s.shard.EndCheckpoint()
 	s.memoryLimitBytes = s.options.MemoryLimitBytes()
 	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil

@@ -22,7 +22,9 @@ func NewMemoryPool(limitBytes int64) *MemoryPool {
 
 // memoryClaim is one replica's part of a MemoryPool, which may be nil.
 type memoryClaim struct {
-	pool                    *MemoryPool
+	pool *MemoryPool
+	// reserveBytes is Options.LeasedReserveBytes.
+	reserveBytes            int64
 	takenBytes, pinnedBytes int64
 	cold                    coldUsage
 }
@@ -49,12 +51,21 @@ func (l *memoryClaim) updateLimit(residentBytes, shareBytes int64) (limitBytes i
 	return max(shareBytes, l.takenBytes+l.pool.freeBytes.Load())
 }
 
-// updatePinnedBytes records the replica's part of MemoryPool.pinnedBytes, and reports whether the total exceeds the pool.
+// getLeasedLimit is the result of the last updateLimit for a pool that includes the reserve.
+func (l *memoryClaim) getLeasedLimit(shareBytes int64) (limitBytes int64) {
+	if l.pool == nil {
+		return shareBytes
+	}
+	reserveShareBytes := int64(float64(l.reserveBytes) * float64(shareBytes) / float64(l.pool.limitBytes))
+	return max(shareBytes+reserveShareBytes, l.takenBytes+l.pool.freeBytes.Load()+l.reserveBytes)
+}
+
+// updatePinnedBytes records the replica's part of MemoryPool.pinnedBytes, and reports whether the total exceeds the pool and the reserve.
 func (l *memoryClaim) updatePinnedBytes(pinnedBytes, shareBytes int64) (isPoolExceeded bool) {
 	if l.pool == nil {
 		return false
 	}
-	return updateTotal(&l.pool.pinnedBytes, &l.pinnedBytes, pinnedBytes, shareBytes) > l.pool.limitBytes
+	return updateTotal(&l.pool.pinnedBytes, &l.pinnedBytes, pinnedBytes, shareBytes) > l.pool.limitBytes+l.reserveBytes
 }
 
 // updateColdUsage records the replica's usage, and returns that of all replicas with its limit.
@@ -113,6 +124,13 @@ const (
 	minColdLimitBytes = 1 << 20
 )
 
+// A replica also requests a checkpoint when all its changes and their expected batch exceed dirtyLimitPercent of its limit.
+// The batch is at least minBatchFraction of the changes, as for items without attributes.
+const (
+	dirtyLimitPercent = 112
+	minBatchFraction  = 0.2
+)
+
 // A follower above its memory limit writes minForcedStepCount steps of its checkpoint after each entry, and one more for each
 // entryBytesPerForcedStep. A step has about 192 KiB of rows, so the checkpoint outpaces an import several times.
 const (
@@ -127,8 +145,10 @@ const (
 func (s *Server) limitMemory(entryBytes int) {
 	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
 	active, shareBytes := s.checkpoints.active, s.memoryLimitBytes
-	limitBytes := s.memoryClaim.updateLimit(residentBytes, shareBytes)
-	s.shard.SetMemoryLimit(limitBytes)
+	s.shard.SetMemoryLimit(s.memoryClaim.updateLimit(residentBytes, shareBytes))
+	// Cold memory has limits of its own, so the changes that reach this one are those of online players and busy accounts.
+	limitBytes := s.memoryClaim.getLeasedLimit(shareBytes)
+	s.shard.SetLeasedMemoryLimit(limitBytes)
 	// The sum counts a row twice if it has changed again during its checkpoint, as most of the players' rows do.
 	pinnedBytes := min(dirtyBytes+checkpointBytes, residentBytes/16*15)
 	isOverLimit, isNodeOverLimit := pinnedBytes > limitBytes, s.memoryClaim.updatePinnedBytes(pinnedBytes, shareBytes)
@@ -154,7 +174,8 @@ func (s *Server) limitMemory(entryBytes int) {
 		}
 	}
 	hasColdExcess := exceedsPercent(nodeCold.dirtyBytes, poolBytes, checkpointPercent) && exceedsPercent(cold.dirtyBytes, shareBytes, checkpointPercent)
-	if (hasColdExcess || dirtyBytes > limitBytes/16*15) && !s.checkpoints.isRequested && active == nil {
+	batchBytes := int64(float64(dirtyBytes) * max(s.checkpoints.batchFraction, minBatchFraction))
+	if (hasColdExcess || exceedsPercent(dirtyBytes+batchBytes, limitBytes, dirtyLimitPercent)) && !s.checkpoints.isRequested && active == nil {
 		s.checkpoints.isRequested = true
 		s.group.RequestCheckpoint()
 	}

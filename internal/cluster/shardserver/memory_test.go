@@ -30,3 +30,17 @@ func TestPinnedBytesOfAllReplicasCount(t *testing.T) {
 		t.Error("the pool is still exceeded after the follower's release")
 	}
 }
+
+func TestOnlinePlayersUseTheReserve(t *testing.T) {
+	const shareBytes, reserveBytes = 1000, 2000
+	pool := NewMemoryPool(2 * shareBytes)
+	large, small := memoryClaim{pool: pool, reserveBytes: reserveBytes}, memoryClaim{pool: pool, reserveBytes: reserveBytes}
+	small.updateLimit(500, shareBytes)
+	limitBytes := large.updateLimit(3400, shareBytes)
+	if largeBytes, smallBytes := large.getLeasedLimit(shareBytes), small.getLeasedLimit(shareBytes); limitBytes != 1500 || largeBytes != 3500 || smallBytes != 2000 {
+		t.Errorf("limit %d and leased limits %d and %d, expected 1500, 3500 and 2000", limitBytes, largeBytes, smallBytes)
+	}
+	if large.updatePinnedBytes(3400, shareBytes) || !small.updatePinnedBytes(700, shareBytes) {
+		t.Error("expected a pool and a reserve of 4000 bytes to be exceeded by 4100 pinned bytes, and not by 3400")
+	}
+}

@@ -57,6 +57,8 @@ type Options struct {
 	MemoryLimitBytes func() int64
 	// MemoryPool, if set, lets a replica exceed that share.
 	MemoryPool *MemoryPool
+	// LeasedReserveBytes is what the accounts of online players may take beyond MemoryPool, on all replicas together.
+	LeasedReserveBytes int64
 	// CheckpointBudget paces the checkpoints of a node. With nil they run at full speed.
 	CheckpointBudget *pacing.Budget
 	// QueryLimiter is shared by the replicas of a node. It may be nil.
@@ -168,7 +170,7 @@ func EncodeGenesis(slotMap *command.SlotMap) []byte { return slotMap.Append(nil)
 func Open(options Options, id replica.GroupID, directory string, genesis []byte, group replica.Group) (_ *Server, _ replica.Checkpoint, err error) {
 	s := &Server{
 		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
-		memoryLimitBytes: options.MemoryLimitBytes(), memoryClaim: memoryClaim{pool: options.MemoryPool},
+		memoryLimitBytes: options.MemoryLimitBytes(), memoryClaim: memoryClaim{pool: options.MemoryPool, reserveBytes: options.LeasedReserveBytes},
 	}
 	s.runContext, s.cancelRun = context.WithCancel(context.Background())
 	s.proposer, s.version.gate = newProposer(s), options.Runtime.ClusterVersion()

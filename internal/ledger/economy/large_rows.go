@@ -15,7 +15,7 @@ import (
 const (
 	// defaultLargePageBytes exceeds the size of every page without attributes.
 	defaultLargePageBytes = 10 << 10
-	// The large pages of accounts without a lease take up to 1/largePageDivisor of the memory limit, unless they have changed.
+	// The large pages of accounts without a live lease take up to 1/largePageDivisor of the memory limit, unless they have changed.
 	largePageDivisor = 8
 	// Copying a page into a checkpoint takes no memory, but counts as 1/copiedPageDivisor of its size, which bounds the checkpoint.
 	copiedPageDivisor = 16
@@ -56,7 +56,7 @@ func (e *Economy) unloadLargePages() {
 	for queue := &e.residency.largePages; queue.totalBytes > e.residency.limitBytes/largePageDivisor; queue.pages = queue.pages[1:] {
 		queue.totalBytes -= queue.pages[0].sizeBytes
 		resident := e.accounts.get(queue.pages[0].accountID)
-		if e.residency.limitBytes > 0 && resident != nil && resident.session.Location == 0 && (resident.flags&pinsItems == 0 || e.tracker.IsClean(&resident.state)) {
+		if e.residency.limitBytes > 0 && resident != nil && !e.hasLiveLease(resident) && (resident.flags&pinsItems == 0 || e.tracker.IsClean(&resident.state)) {
 			e.pages.GetTree(&resident.items).Unload()
 		}
 	}
@@ -66,7 +66,7 @@ func (e *Economy) unloadLargePages() {
 // resident for a lease, is cheaper than copying it.
 func (a account) selectItemPinning() {
 	switch e := a.economy; {
-	case !a.items.IsUnloaded() && (a.session.Location != 0 || a.items.LastPageBytes() <= e.residency.largePageBytes):
+	case !a.items.IsUnloaded() && (a.items.LastPageBytes() <= e.residency.largePageBytes || e.hasLiveLease(a.accountState)):
 		a.flags |= pinsItems
 	case a.flags&pinsItems == 0 || e.tracker.IsClean(&a.state):
 		a.flags &^= pinsItems

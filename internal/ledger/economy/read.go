@@ -20,7 +20,7 @@ func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) boo
 	result.Accounts = result.Accounts[:0]
 	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
 	// A leader that only serves reads applies no log entry, after which it would trim.
-	if e.countLoadedBytes() != loadedBytes || e.needsEviction() {
+	if e.countLoadedBytes() != loadedBytes {
 		e.Trim()
 	}
 	return err == nil

@@ -16,7 +16,7 @@ const (
 	// the previous call, so that eviction keeps up with any load rate.
 	baseTrimCount    = 256
 	trimCountPerLoad = 4
-	// An account with a lease is evicted only if memory is over the limit by more than this fraction of it.
+	// An account with a live lease is evicted only if memory is over the limit by more than this fraction of it, and over leasedLimitBytes.
 	leasedExcessDivisor = 16
 	// Below that, Trim skips up to baseSkipCount such accounts, and skipCountPerLoad more for each load.
 	baseSkipCount    = 4
@@ -43,7 +43,7 @@ const (
 // whatever the limit, so that such accounts neither fill the memory nor displace the players.
 // Accounts with a lease go last: a pass over the queue can take less time than a player's next action.
 type residency struct {
-	limitBytes int64
+	limitBytes, leasedLimitBytes int64
 	// probation holds the latest loads, oldest first.
 	probation accountQueue
 	// unwritten holds the accounts that left probation unused but dirty, until their checkpoint.
@@ -166,6 +166,9 @@ func (e *Economy) CountLeasedEvictions() uint64 { return e.residency.leasedEvict
 // SetMemoryLimit replaces Config.MemoryLimitBytes.
 func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = limitBytes }
 
+// SetLeasedMemoryLimit sets the memory up to which accounts with a live lease stay resident, if that exceeds the limit.
+func (e *Economy) SetLeasedMemoryLimit(limitBytes int64) { e.residency.leasedLimitBytes = limitBytes }
+
 // Trim evicts clean accounts and pages while memory is over the limit, with a bounded amount of work.
 // Dirty ones stay until a checkpoint has stored them.
 func (e *Economy) Trim() {
@@ -188,10 +191,10 @@ func (e *Economy) countLoadedBytes() int64 {
 // CountWideLoads returns the totals since Open.
 func (e *Economy) CountWideLoads() WideLoads { return e.residency.wideLoads }
 
-// countColdChanges adds addedBytes, which the commit of plan has made dirty, to Usage.ColdDirtyBytes if it changed an account without a lease.
+// countColdChanges adds addedBytes, which the commit of plan has made dirty, to Usage.ColdDirtyBytes if it changed an account without a live lease.
 func (e *Economy) countColdChanges(plan *Plan, addedBytes int64) {
-	for index := range plan.legs {
-		if plan.legs[index].account.session.Location == 0 {
+	for index := 0; addedBytes != 0 && index < len(plan.legs); index++ {
+		if !e.hasLiveLease(plan.legs[index].account.accountState) {
 			e.residency.coldDirtyBytes = max(0, e.residency.coldDirtyBytes+addedBytes)
 			return
 		}
@@ -225,7 +228,13 @@ func (e *Economy) evictAccounts() {
 
 func (e *Economy) isKeptForLease(resident *accountState) bool {
 	limitBytes := e.residency.limitBytes
-	return resident.session.Location != 0 && e.getResidentBytes() <= limitBytes+limitBytes/leasedExcessDivisor
+	return e.getResidentBytes() <= max(limitBytes+limitBytes/leasedExcessDivisor, e.residency.leasedLimitBytes) && e.hasLiveLease(resident)
+}
+
+// hasLiveLease loads nothing: the fence of a session that is in use is resident.
+func (e *Economy) hasLiveLease(resident *accountState) bool {
+	return resident.session.Location != 0 &&
+		sessionReference{e.fences.Get(hashtable.ID(resident.session.Location)), resident.session.Incarnation}.getStatus(resident.id) == sessionOpen
 }
 
 func isActive(resident *accountState) bool {
@@ -250,8 +259,7 @@ func (e *Economy) endProbation(resident *accountState) {
 // examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
 func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
 	if oldest.flags&isReferenced == 0 && e.isEvictable(oldest) {
-		// The fence of a session that is in use is resident.
-		if holder := (sessionReference{e.fences.Get(hashtable.ID(oldest.session.Location)), oldest.session.Incarnation}); holder.getStatus(oldest.id) == sessionOpen {
+		if e.hasLiveLease(oldest) {
 			e.residency.leasedEvictionCount++
 		}
 		e.evictAccount(oldest)

@@ -154,6 +154,32 @@ func TestAccountsWithALeaseAreEvictedLast(t *testing.T) {
 	}
 }
 
+func TestOnlyLiveLeasesUseTheLeasedMemoryLimit(t *testing.T) {
+	const accountCount = 100
+	s := newTestShard(t, allSlots)
+	for index := range uint64(accountCount) {
+		s.mustRun(newCheckout(bob+2*index, firstSession, 0))
+		s.mint(bob+2*index+1, 0)
+	}
+	s.checkpoint()
+	s.SetLeasedMemoryLimit(s.Usage().ResidentBytes)
+	s.SetMemoryLimit(1)
+	for _, expectedCount := range []int{accountCount, 0} {
+		for range accountCount {
+			s.Trim()
+		}
+		if usage := s.Usage(); usage.AccountCount != expectedCount || s.CountLeasedEvictions() != 0 {
+			t.Fatalf("usage %+v after %d evictions of live leases, expected %d accounts and no such eviction", usage, s.CountLeasedEvictions(), expectedCount)
+		}
+		s.FenceSessions(testLocation, 1, 1)
+		s.CompleteRevocation(testLocation)
+	}
+	s.checkpoint()
+	if s.mustRun(newTransaction(makeMintMoney(bob, 1))); s.Usage().ColdDirtyBytes == 0 {
+		t.Error("a deposit to an account with a revoked lease is not cold")
+	}
+}
+
 func TestPreloadAvoidsTheReadOfAnAccount(t *testing.T) {
 	s := newTestShard(t, allSlots)
 	s.mint(alice, 0)

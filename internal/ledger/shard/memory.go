@@ -16,6 +16,11 @@ func (s *Shard) trimAfterLoads() {
 	s.market.TrimAfterLoads()
 }
 
+// SetLeasedMemoryLimit sets the size up to which the accounts of online players stay resident, whatever SetMemoryLimit says.
+func (s *Shard) SetLeasedMemoryLimit(limitBytes int64) {
+	s.economy.SetLeasedMemoryLimit(limitBytes - s.market.Usage().ResidentBytes)
+}
+
 // GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
 // checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
 func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {

@@ -16,13 +16,16 @@ const (
 	maxGCPercent = 400
 	// minGCPercent applies even if the heap then exceeds its budget. With less the collector would run
 	// continuously: the node would slow down, its queues would grow, and with them the live heap.
-	minGCPercent     = 20
+	minGCPercent = 20
+	// grownGCPercent applies between memoryBudget.heapGoalBytes and maxHeapGoalBytes.
+	grownGCPercent   = 75
 	heapPollInterval = 100 * time.Millisecond
 )
 
 // getGCPercent returns the growth of a live heap of liveBytes at which the next collection ends.
 func (b memoryBudget) getGCPercent(liveBytes int64) int64 {
-	return min(max((b.heapGoalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
+	goalBytes := max(b.heapGoalBytes, min(b.maxHeapGoalBytes, liveBytes*(100+grownGCPercent)/100))
+	return min(max((goalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
 }
 
 // getRuntimeLimit returns the runtime's memory limit for a live heap of liveBytes. It is a sixth above the heap goal.
@@ -37,7 +40,7 @@ func (b memoryBudget) getRuntimeLimit(liveBytes int64) int64 {
 // fragmentation. Near that limit the runtime returns free pages to the kernel in every cycle, and the apply queues then
 // fault them in again.
 func (b memoryBudget) configureCollector() {
-	heap := hugepage.Enable(b.limitBytes)
+	heap := hugepage.Enable(max(b.limitBytes, min(b.maxHeapGoalBytes, 2*b.limitBytes)))
 	if os.Getenv("GOGC") != "" {
 		return
 	}

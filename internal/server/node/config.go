@@ -39,6 +39,8 @@ type Config struct {
 	ReadJoinToken func() (string, error)
 	// MemoryLimitBytes is the memory that the process aims to stay within.
 	MemoryLimitBytes int64
+	// MemoryCeilingBytes, if it is larger, replaces MemoryLimitBytes as far as the accounts of online players need it.
+	MemoryCeilingBytes int64
 	// DeadNodeTimeout is that of topology.Tuning. It applies while this node leads the topology group.
 	DeadNodeTimeout time.Duration
 	// RoundInterval is round.Tuning.LoadedInterval.

@@ -16,11 +16,20 @@ const (
 
 // FindDefaultMemoryLimit returns the default of Config.MemoryLimitBytes for this process.
 func FindDefaultMemoryLimit() uint64 {
+	return computeDefaultMemoryLimit(runtime.GOMAXPROCS(0), findMemoryBytes())
+}
+
+// FindDefaultMemoryCeiling returns the Config.MemoryCeilingBytes that goes with FindDefaultMemoryLimit. That stays low because
+// a node grows its heap to it under any load, and several nodes may share a machine.
+func FindDefaultMemoryCeiling() uint64 { return findMemoryBytes() / 2 }
+
+// findMemoryBytes returns the memory of the process's cgroup or machine, or 0 if it is unknown.
+func findMemoryBytes() uint64 {
 	memoryBytes, _ := memlimit.FromSystem()
 	if limitBytes, err := memlimit.FromCgroup(); err == nil {
 		memoryBytes = min(cmp.Or(memoryBytes, limitBytes), limitBytes)
 	}
-	return computeDefaultMemoryLimit(runtime.GOMAXPROCS(0), memoryBytes)
+	return memoryBytes
 }
 
 // computeDefaultMemoryLimit leaves half of memoryBytes, which is 0 if unknown, to the page cache and to peaks above the limit.

@@ -13,6 +13,30 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	}
 }
 
+func TestHeapGrowsToTheCeilingOnlyWithTheLiveHeap(t *testing.T) {
+	budget := newMemoryBudget(4 << 30).withCeiling(16 << 30)
+	for liveBytes, expected := range map[int64]int64{1792 << 20: 100, 4 << 30: grownGCPercent, 10 << 30: 40, 14 << 30: minGCPercent} {
+		if percent := budget.getGCPercent(liveBytes); percent != expected {
+			t.Errorf("%d%% for a live heap of %d bytes, expected %d%%", percent, liveBytes, expected)
+		}
+	}
+	if leasedBytes := budget.residentBytes + budget.leasedReserveBytes; leasedBytes != 16<<30*55/100 {
+		t.Errorf("online players may take %d bytes, expected 55%% of the ceiling", leasedBytes)
+	}
+}
+
+func TestRuntimeLimitIsAboveTheHeapGoalAndNearTheMemoryLimit(t *testing.T) {
+	for _, limitBytes := range []int64{256 << 20, DefaultMemoryLimitBytes} {
+		budget := newMemoryBudget(limitBytes)
+		if runtimeBytes := budget.getRuntimeLimit(limitBytes / 2); runtimeBytes <= budget.heapGoalBytes || runtimeBytes+programBytes > limitBytes*9/8 {
+			t.Errorf("runtime limit of %d bytes for %+v", runtimeBytes, budget)
+		}
+		if runtimeBytes := budget.getRuntimeLimit(2 * limitBytes); runtimeBytes <= 2*limitBytes*(100+minGCPercent)/100 {
+			t.Errorf("runtime limit of %d bytes for a live heap of %d, expected it above the heap goal", runtimeBytes, 2*limitBytes)
+		}
+	}
+}
+
 func TestOnlyLargeMachinesDoubleTheDefaultMemoryLimit(t *testing.T) {
 	for _, test := range []struct {
 		processorCount        int

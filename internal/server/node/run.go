@@ -276,7 +276,7 @@ func (p *process) start(ctx context.Context) error {
 }
 
 func (p *process) openCore() (err error) {
-	budget := newMemoryBudget(p.config.MemoryLimitBytes)
+	budget := newMemoryBudget(p.config.MemoryLimitBytes).withCeiling(p.config.MemoryCeilingBytes)
 	budget.configureCollector()
 	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archiver.Archive, SegmentBytes: p.config.Archive.SegmentBytes}
@@ -300,6 +300,7 @@ func (p *process) openCore() (err error) {
 		Incarnation: p.incarnation, Fence: p.lineages, WrapNetwork: p.lineages.GuardNetwork,
 	}
 	options.ReplicaTuning.ReadsLogAhead = true
+	options.Shards.LeasedReserveBytes = budget.leasedReserveBytes
 	options.Shards.BuildID = digest.ComputeBuildID()
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = pacing.AreProcessorsBusy, pacing.AreProcessorsBusy
