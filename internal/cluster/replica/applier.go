@@ -17,6 +17,7 @@ type applier struct {
 	queue platform.Queue
 	// machine belongs to queue. It is nil if the open failed.
 	machine Machine
+	pause   pauseState
 	// isStopped makes the queued calls return at once, except Close.
 	isStopped    atomic.Bool
 	appliedIndex atomic.Uint64
@@ -126,7 +127,7 @@ func (a *applier) postToLoop(task func()) {
 // postToMachine runs task on the apply queue after the dispatched entries, unless the machine has been stopped by then.
 func (a *applier) postToMachine(task func()) {
 	a.postHeldEntries()
-	a.queue.Post(func() {
+	a.postInOrder(func() {
 		if !a.isStopped.Load() {
 			task()
 		}
@@ -147,7 +148,7 @@ func (a *applier) finishReads(callbacks []func(bool), isConfirmed bool) {
 	if len(callbacks) == 0 {
 		return
 	}
-	a.queue.Post(func() {
+	a.postInOrder(func() {
 		for _, done := range callbacks {
 			done(isConfirmed && !a.isStopped.Load())
 		}
@@ -164,11 +165,13 @@ func (a *applier) applyBatch(batch *applyBatch) {
 		a.fail(err)
 		return
 	}
-	for _, entry := range batch.entries {
+	for index, entry := range batch.entries {
 		if a.machine.Apply(entry.Index, entry.Data); a.isStopped.Load() {
 			return
 		}
-		a.appliedIndex.Store(entry.Index)
+		if a.appliedIndex.Store(entry.Index); a.pauseBatch(batch, index+1) {
+			return
+		}
 	}
 	a.appliedIndex.Store(batch.lastIndex)
 	if a.backlogBytes.Add(-batch.totalBytes) > 0 && batch.totalBytes >= batchBytes {

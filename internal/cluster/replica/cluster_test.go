@@ -36,6 +36,8 @@ type testNode struct {
 	sentChunkCount int
 	// applyDelay, if set at the node's start, is the time that its machines take for each batch of entries.
 	applyDelay time.Duration
+	// pauser, if set at the node's start, is the Pauser of its machines.
+	pauser Pauser
 	// isWaitingForSpace makes the node report that a write waits for disk space.
 	isWaitingForSpace bool
 	// lacksInitialState makes the open of an empty directory fail with ErrInitialStateUnavailable.
@@ -135,6 +137,8 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 				machine, checkpoint, err := openListMachine(process.FS(), directory, group)
 				if machines[id] = machine; n.applyDelay > 0 {
 					return slowMachine{machine, n}, checkpoint, err
+				} else if n.pauser != nil && err == nil {
+					return pausingMachine{machine, n.pauser}, checkpoint, nil
 				}
 				return machine, checkpoint, err
 			},

@@ -68,7 +68,7 @@ func (a *applier) postHeldBatches(count int) {
 	a.isCatchingUp = a.held.isBacklog()
 	for _, batch := range a.held.batches[:count] {
 		a.held.totalBytes -= batch.totalBytes
-		a.queue.Post(func() { a.applyBatch(batch) })
+		a.postInOrder(func() { a.applyBatch(batch) })
 	}
 	if a.held.batches = slices.Delete(a.held.batches, 0, count); len(a.held.batches) > 0 {
 		return

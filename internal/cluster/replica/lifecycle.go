@@ -210,7 +210,7 @@ func (g *group) closeMachine() {
 		})
 	}
 	a.queue.Post(func() {
-		if a.machine == nil {
+		if a.resume(); a.machine == nil {
 			finish()
 		} else {
 			a.machine.Close(finish)

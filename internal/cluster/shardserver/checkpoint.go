@@ -29,7 +29,7 @@ var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
 // It is committed atomically with them, so a crash cannot separate the state from its index.
 type manifest struct {
 	host replica.Checkpoint
-	// appliedIndex is host.Index, or higher in the checkpoint of a split or a backup, which the host did not start.
+	// appliedIndex is host.Index, or higher in the checkpoint of a split, a backup or a follower's backlog, which the host did not start.
 	appliedIndex uint64
 	historyState []byte
 	lifecycle    lifecycle
@@ -91,6 +91,8 @@ type checkpointState struct {
 	// hasForeignRows is true from a split until the next checkpoint deletes the other shard's rows.
 	hasForeignRows bool
 	exportCount    atomic.Int32
+	// deferredCalls holds the host's calls during a checkpoint that isOwn.
+	deferredCalls []func()
 	// batchFraction is the size of the last checkpoint's batch relative to the memory of its rows.
 	batchFraction float64
 }
@@ -107,6 +109,9 @@ type activeCheckpoint struct {
 	queries []routing.Call
 	source  query.Source
 	done    func(error)
+	// isOwn is true if PauseAfterEntry began the checkpoint. resume is set if that has paused the entries until its end.
+	isOwn  bool
+	resume func()
 
 	startTime time.Duration
 	isUrgent  atomic.Bool
@@ -147,9 +152,14 @@ func (c *activeCheckpoint) closeView() {
 	}
 }
 
+// deferHostCall reports whether the server is saving or exporting a checkpoint that the host did not start, and then runs retry later.
+func (s *Server) deferHostCall(retry func()) bool {
+	return s.deferDuringHandOver(retry) || s.deferDuringBackup(retry) || s.deferDuringOwnCheckpoint(retry)
+}
+
 // SaveCheckpoint implements replica.Machine.
 func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
-	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferDuringHandOver(retry) && !s.deferDuringBackup(retry) {
+	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferHostCall(retry) {
 		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
 	}
 }
@@ -248,12 +258,14 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	s.proposer.scheduleRound()
 	s.continueSplitPreparation()
 	s.continueMerge()
-	active.done(nil)
+	if active.done(nil); active.resume != nil {
+		s.queue.Post(active.resume)
+	}
 }
 
 // ExportCheckpoint implements replica.Machine. It verifies the files and confirms the state, because another replica will copy them.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
-	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferDuringHandOver(retry) && !s.deferDuringBackup(retry) {
+	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferHostCall(retry) {
 		historyState := s.checkpoints.durable.historyState
 		s.exportCheckpoint(directory, s.history.ExportForSnapshot, func(checkpoint replica.Checkpoint, err error) {
 			if err == nil {

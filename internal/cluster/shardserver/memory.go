@@ -167,7 +167,7 @@ func (s *Server) limitMemory(entryBytes int) {
 	if s.proposer.deferred.pressure.Store(int32(pressure)); pressure != pressureNone || exceedsPercent(nodeCold.totalBytes, poolBytes, urgentPercent) {
 		active.endPacing()
 	}
-	if active != nil && s.leadership == 0 && (isOverLimit || pressure >= pressureCold && cold.totalBytes > shareBytes/2) {
+	if isOverLimit && active != nil && s.leadership == 0 {
 		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
 		for range minForcedStepCount + entryBytes/entryBytesPerForcedStep {
 			s.writeCheckpointStep(active)

@@ -126,6 +126,14 @@ func (m *observedMachine) Apply(index uint64, data []byte) {
 	m.Machine.Apply(index, data)
 }
 
+func (m *observedMachine) PauseAfterEntry(resume func()) bool { return pauseMachine(m.Machine, resume) }
+
+// pauseMachine lets a wrapper of machine implement replica.Pauser.
+func pauseMachine(machine replica.Machine, resume func()) bool {
+	pauser, isPauser := machine.(replica.Pauser)
+	return isPauser && pauser.PauseAfterEntry(resume)
+}
+
 func (m *observedMachine) checkEntry(index uint64, data []byte) {
 	actual := observedEntry{index, xxh3.Hash(data)}
 	next, _ := slices.BinarySearchFunc(m.group.entries, m.appliedIndex+1, func(entry observedEntry, index uint64) int {

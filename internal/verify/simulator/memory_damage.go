@@ -104,6 +104,10 @@ func (l *ledgerSystem) observeDigests(n *node, open replica.OpenMachine) replica
 	}
 }
 
+func (r *digestingReplica) PauseAfterEntry(resume func()) bool {
+	return pauseMachine(r.Machine, resume)
+}
+
 func (r *digestingReplica) ReportDigest(digest replica.Digest) {
 	r.Group.ReportDigest(digest)
 	r.values[digest.Index], r.lastIndex = digest.Value, digest.Index
