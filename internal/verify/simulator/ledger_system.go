@@ -271,11 +271,8 @@ func (l *ledgerSystem) changeMembership() {
 	case choice < 5 && len(state.Shards()) < maxShardCount:
 		shard := drawElement(l.random, state.Shards()...)
 		request = newSplitRequest(shard)
-		if choice < 2 && 2*len(state.Shards()) <= maxShardCount+2 {
-			// All shards split at once.
-			for _, other := range state.Shards() {
-				agent.SendRequest(0, newSplitRequest(other), time.Second, func(*meridianv1.TopologyResponse, error) {})
-			}
+		if choice < 2 {
+			splitAllShards(agent)
 		}
 	case choice == 5 && len(state.Nodes) < maxNodeCount:
 		key := l.random.Uint64() | 1
@@ -290,6 +287,16 @@ func (l *ledgerSystem) changeMembership() {
 			l.Schedule(0, func() { l.addJoinedNode(platform.NodeID(response.CreatedId), agent.State()) })
 		}
 	})
+}
+
+// splitAllShards does nothing if agent is nil or the shards are too many.
+func splitAllShards(agent *topology.Agent) {
+	if agent == nil || 2*len(agent.State().Shards()) > maxShardCount+2 {
+		return
+	}
+	for _, record := range agent.State().Shards() {
+		agent.SendRequest(0, newSplitRequest(record), time.Second, func(*meridianv1.TopologyResponse, error) {})
+	}
 }
 
 func newSplitRequest(shard *meridianv1.GroupRecord) *meridianv1.TopologyRequest {

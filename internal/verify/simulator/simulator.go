@@ -41,6 +41,10 @@ const (
 // cluster without a state loss, which few seeds have after their first faults.
 const corruptMachinesSeedInterval = 31
 
+// concurrentSplitSeedInterval selects the seeds of TargetLedger that start by splitting all shards at once. Only about one in
+// fifteen other seeds has concurrent splits.
+const concurrentSplitSeedInterval = 7
+
 // collectionSeedInterval selects the seeds in which every node collects garbage for three tenths of each second.
 const collectionSeedInterval = 11
 
@@ -96,6 +100,7 @@ type simulation struct {
 	hasUndecidedStart bool
 	// startsWithCorruptMachines makes corruptMachines the first fault.
 	startsWithCorruptMachines bool
+	startsWithSplits          bool
 	// hasCollections holds the followers back as garbage collections do.
 	hasCollections bool
 	nodes          []*node
@@ -121,6 +126,7 @@ func Run(options Options) (result Result, violation error) {
 	s.hasUndecidedStart = options.Target == TargetLedger && s.DrawChance(undecidedStartProbability)
 	s.hasCollections = options.Seed%collectionSeedInterval == collectionSeedInterval-1
 	s.startsWithCorruptMachines = options.Target == TargetLedger && options.Seed%corruptMachinesSeedInterval == 0
+	s.startsWithSplits = options.Seed%concurrentSplitSeedInterval == 0 && !s.startsWithCorruptMachines
 	run := s.runPhases
 	switch options.Target {
 	case TargetFork:
@@ -167,7 +173,9 @@ func (s *simulation) runPhases() {
 		injector.corruptMachines(s.nodes[0])
 	}
 	if ledger, isLedger := s.system.(*ledgerSystem); isLedger {
-		ledger.scheduleMemoryDamage()
+		if ledger.scheduleMemoryDamage(); s.startsWithSplits {
+			splitAllShards(ledger.gateways[s.nodes[0].ID()].getAgent())
+		}
 	}
 	injector.scheduleFault()
 	if s.RunUntil(s.hasFailed, faultPhaseDuration) {
