@@ -23,15 +23,18 @@ const (
 	maxPeriodHalvingCount = 6
 )
 
-// getMaxCheckpointBytes returns the size of the entries that one period may have.
-func (t *Tuning) getMaxCheckpointBytes() int64 { return t.CheckpointLogBytes * 5 / 4 }
-
 // getCheckpointPeriod returns Tuning.CheckpointInterval, halved until the entries of a period, at their rate since the last
-// checkpoint, are within getMaxCheckpointBytes. Replicas that measure slightly different rates thus get equal periods.
+// checkpoint, are within a limit. Replicas that measure slightly different rates thus get equal periods.
+//
+// A checkpoint rewrites the rows of all active players, so its cost hardly depends on the period. The first halving is
+// thus the cheapest, and saves the most replay, so its limit is half that of the others.
 func (g *group) getCheckpointPeriod() time.Duration {
 	tuning, age := &g.host.tuning, g.host.now-g.checkpoints.lastTime
-	period, maxPeriod := tuning.CheckpointInterval, float64(age)*float64(tuning.getMaxCheckpointBytes())/float64(max(1, g.checkpoints.dispatchedBytes))
-	for count := 0; count < maxPeriodHalvingCount && float64(period) > maxPeriod; count++ {
+	period, maxBytes := tuning.CheckpointInterval, tuning.CheckpointLogBytes*5/4
+	exceedsLimit := func(limitBytes int64) bool {
+		return float64(g.checkpoints.dispatchedBytes)*float64(period) > float64(limitBytes)*float64(age)
+	}
+	for count, limitBytes := 0, maxBytes/2; count < maxPeriodHalvingCount && exceedsLimit(limitBytes); count, limitBytes = count+1, maxBytes {
 		period /= 2
 	}
 	return max(period, 1)

@@ -16,8 +16,9 @@ func TestReplicasSaveCheckpointsInTurn(t *testing.T) {
 		periodBytes   = int64(period/writeInterval) * (valueBytes + entryOverheadBytes)
 	)
 	for name, tuning := range map[string]Tuning{
-		"by time": {CheckpointInterval: period},
-		"by size": {CheckpointInterval: 4 * period, CheckpointLogBytes: periodBytes},
+		"by time":       {CheckpointInterval: period},
+		"first halving": {CheckpointInterval: 2 * period, CheckpointLogBytes: 2 * periodBytes},
+		"by size":       {CheckpointInterval: 4 * period, CheckpointLogBytes: periodBytes},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
