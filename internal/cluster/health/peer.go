@@ -15,8 +15,9 @@ type report struct {
 	stamp, echo, echoAge time.Duration
 	// isBusy is the sender's Source.IsBusy. It and StealTime follow echoAge, where the frames of earlier releases end.
 	isBusy bool
-	// leadsBusyShards is the sender's Source.LeadsBusyShards. It follows isBusy if it is true.
-	leadsBusyShards bool
+	// leadsBusyShards and utilizationPercent are from the sender's Source. They follow isBusy unless both are zero.
+	leadsBusyShards    bool
+	utilizationPercent uint8
 }
 
 func (r *report) append(buffer []byte) []byte {
@@ -24,8 +25,8 @@ func (r *report) append(buffer []byte) []byte {
 	for _, value := range append(r.delays[:StealTime:StealTime], r.stamp, r.echo, r.echoAge, r.delays[StealTime]) {
 		buffer = codec.AppendUint(buffer, uint64(value))
 	}
-	if buffer = codec.AppendBool(buffer, r.isBusy); r.leadsBusyShards {
-		buffer = codec.AppendBool(buffer, true)
+	if buffer = codec.AppendBool(buffer, r.isBusy); r.leadsBusyShards || r.utilizationPercent > 0 {
+		buffer = append(codec.AppendBool(buffer, r.leadsBusyShards), r.utilizationPercent)
 	}
 	return buffer
 }
@@ -47,7 +48,9 @@ func decodeReport(frame []byte) (decoded report, isValid bool) {
 	// An unknown StealTime must not look better than the receiver's.
 	if decoded.delays[StealTime] = maxHoldTime; reader.Len() > 0 {
 		decoded.delays[StealTime], decoded.isBusy = min(readDuration(), maxHoldTime), reader.Bool()
-		decoded.leadsBusyShards = reader.Len() > 0 && reader.Bool()
+	}
+	if reader.Len() > 1 {
+		decoded.leadsBusyShards, decoded.utilizationPercent = reader.Bool(), reader.Byte()
 	}
 	return decoded, reader.Err() == nil && decoded.state <= StateProbation
 }
@@ -86,7 +89,10 @@ func (p *peer) getView(now time.Duration, isBusy bool) peerView {
 	if !p.hasReport(now) {
 		return peerView{}
 	}
-	return peerView{hasReport: true, state: p.report.state, delays: p.report.delays, leadsBusyShards: p.report.leadsBusyShards, areBothBusy: isBusy && p.report.isBusy}
+	return peerView{
+		hasReport: true, state: p.report.state, delays: p.report.delays, leadsBusyShards: p.report.leadsBusyShards,
+		utilizationPercent: p.report.utilizationPercent, areBothBusy: isBusy && p.report.isBusy,
+	}
 }
 
 // computeRoundTripDelay returns the RoundTripDelay of a node with these peers, or 0 without a recent sample.

@@ -34,8 +34,10 @@ type Source interface {
 	GetStealFraction() float64
 	// IsBusy reports whether the node's own work uses most of the CPU time that it can get.
 	IsBusy() bool
-	// LeadsBusyShards reports whether the shards that the node leads are near the limit of their one core. It then counts as busy too.
+	// LeadsBusyShards reports whether the shards that the node leads are near the limit of their one core, or import. It then counts as busy too.
 	LeadsBusyShards() bool
+	// GetUtilization returns the part, from 0 to 1, of the CPU time that the node can get which its own work uses.
+	GetUtilization() float64
 }
 
 // Table holds the health of a node and of its peers, which are the nodes that share a shard with it. Its methods never
@@ -66,6 +68,7 @@ type Table struct {
 	source                  Source
 	applyProbes             queueProbes
 	isBusy, leadsBusyShards bool
+	utilizationPercent      uint8
 	// The window began at windowStartTime, and schedulingDelay is its value so far. The timer is due at probeTime.
 	windowStartTime, schedulingDelay, probeTime time.Duration
 }
@@ -192,7 +195,7 @@ func (t *Table) finishWindow(duration, now time.Duration) {
 		StealTime: time.Duration(t.source.GetStealFraction() * float64(windowDuration)),
 	}
 	previous := t.GetVerdict()
-	t.leadsBusyShards = t.source.LeadsBusyShards()
+	t.leadsBusyShards, t.utilizationPercent = t.source.LeadsBusyShards(), uint8(100*t.source.GetUtilization())
 	t.isBusy = t.source.IsBusy() || t.leadsBusyShards
 	t.judgeWindow(duration, now, delays, t.source.IsCatchingUp())
 	if verdict := t.GetVerdict(); verdict.IsSlow() && !previous.IsSlow() {
@@ -227,6 +230,7 @@ func (t *Table) sendReports() {
 	t.mutex.Lock()
 	peers, frames := t.peers, make([][]byte, len(t.peers))
 	sent := report{state: t.judge.verdict.State, delays: t.history.computeTypical(), stamp: t.getTime(), isBusy: t.isBusy, leadsBusyShards: t.leadsBusyShards}
+	sent.utilizationPercent = t.utilizationPercent
 	for index, p := range peers {
 		sent.echo, sent.echoAge = p.report.stamp, sent.stamp-p.receiveTime
 		frames[index] = sent.append(nil)

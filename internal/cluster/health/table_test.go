@@ -18,19 +18,20 @@ const (
 
 type testNode struct {
 	*environment.Node
-	table                   *Table
-	syncTime                time.Duration
-	applyQueues             []platform.Queue
-	isCatchingUp            bool
-	isBusy, leadsBusyShards bool
-	stealFraction           float64
-	changeCount             int
+	table                      *Table
+	syncTime                   time.Duration
+	applyQueues                []platform.Queue
+	isCatchingUp               bool
+	isBusy, leadsBusyShards    bool
+	stealFraction, utilization float64
+	changeCount                int
 }
 
 func (n *testNode) GetSyncTime() time.Duration        { return n.syncTime }
 func (n *testNode) ListApplyQueues() []platform.Queue { return n.applyQueues }
 func (n *testNode) IsCatchingUp() bool                { return n.isCatchingUp }
 func (n *testNode) LeadsBusyShards() bool             { return n.leadsBusyShards }
+func (n *testNode) GetUtilization() float64           { return n.utilization }
 func (n *testNode) IsBusy() bool                      { return n.isBusy }
 func (n *testNode) GetStealFraction() float64         { return n.stealFraction }
 

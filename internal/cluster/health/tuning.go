@@ -30,6 +30,13 @@ const (
 	// If the delays recur during the hold, the fault is intermittent, and the hold becomes at least gapFactor times that normal interval.
 	gapFactor = 4
 
+	// A node is needed while its peers use more than maxSparePercent of their CPU time, since its leaders and clients would add a
+	// quarter, or more than maxCoveringPercent with those. It stays so for neededHoldTime, because its return lowers their load.
+	maxSparePercent, maxCoveringPercent = 60, 75
+	neededHoldTime                      = holdFactor * minHoldTime
+	// A needed node is slow only with severeFactor times the minExcess of a signal.
+	severeFactor = 4
+
 	// baselineDriftDivisor divides the elapsed time to give the rise of a link's baseline. A lasting change of a route by 50 ms
 	// thus becomes the new distance within 9 minutes.
 	baselineDriftDivisor = 10_000

@@ -43,7 +43,8 @@ type peerView struct {
 	delays    Delays
 	// leadsBusyShards is the peer's Source.LeadsBusyShards. The judged node executes the entries of such shards on one core too, and can
 	// lag behind with idle cores, so its ApplyDelay then says nothing of its machine.
-	leadsBusyShards bool
+	leadsBusyShards    bool
+	utilizationPercent uint8
 	// areBothBusy says that the peer and the judged node are near their capacity. A small difference in load then makes a large one in
 	// delay, and the peer would saturate under the other's work. No load explains StealTime, so that still counts.
 	areBothBusy bool
@@ -98,17 +99,22 @@ type judge struct {
 	matchTime time.Duration
 	// flapTime is what remains of flapWindow.
 	flapTime time.Duration
+	capacity capacityJudge
+	// wasNeeded says that the verdict began while the node was needed. Its delays are then severe under load, and may vanish without it.
+	wasNeeded bool
 }
 
 // addWindow takes a window of the given duration, in which the node had the delays own.
 func (j *judge) addWindow(duration time.Duration, own Delays, peers []peerView) {
 	weight := min(duration, maxWindowEvidence)
 	outlier, isOutlier := findOutlier(own, peers)
-	if isOutlier {
-		j.evidence = min(j.evidence+weight, slowEvidence)
-	} else {
-		j.evidence = max(j.evidence-weight, 0)
+	if j.capacity.addWindow(weight, own, peers, j.verdict.IsSlow()); j.capacity.isNeeded() {
+		// A verdict that the load ends is no relapse.
+		if isOutlier = isOutlier && j.capacity.isSevere; j.verdict.IsSlow() && j.capacity.severeEvidence == 0 && !j.wasNeeded {
+			j.verdict, j.evidence, j.flapTime = Verdict{}, 0, 0
+		}
 	}
+	j.evidence = addEvidence(j.evidence, weight, isOutlier)
 	if j.matchTime += weight; isOutlier || !hasUsableMajority(peers) {
 		j.matchTime = 0
 	}
@@ -132,13 +138,14 @@ func (j *judge) startHold(cause Outlier) {
 		j.holdTime = minHoldTime
 	}
 	j.verdict, j.normalTime = Verdict{State: StateSlow, Cause: cause}, 0
+	j.wasNeeded = j.capacity.isNeeded()
 }
 
 func (j *judge) continueHold(duration time.Duration, peers []peerView) {
 	if j.normalTime += duration; j.normalTime < minHoldTime {
 		return
 	}
-	if j.verdict.State = StateProbation; j.normalTime >= j.holdTime || !hasUsableMajority(peers) {
+	if j.verdict.State = StateProbation; j.normalTime >= j.holdTime || !hasUsableMajority(peers) || areTooManyAvoided(peers) {
 		j.verdict, j.flapTime = Verdict{}, flapWindow
 	}
 }

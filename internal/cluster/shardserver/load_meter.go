@@ -21,14 +21,17 @@ const (
 	sampleDecay = 0.9
 	// slotRangeCount is the number of ranges of equal load in a measurement.
 	slotRangeCount = 16
+	// minBulkFraction of a window is more than the entries of feeds and backups take, and less than an import gets beside players.
+	minBulkFraction = 0.03
 	// residentBytesPerRowByte estimates the size on disk of the rows that no checkpoint has yet, as early in an import.
 	residentBytesPerRowByte = 4
 )
 
 // loadMeter measures a leader's load for the placement. It counts every command, and decodes a sample of them.
-// Only latest may be used outside the apply queue.
+// Only latest and hasBulkLoad may be used outside the apply queue.
 type loadMeter struct {
-	latest atomic.Pointer[meridianv1.ShardLoad]
+	latest      atomic.Pointer[meridianv1.ShardLoad]
+	hasBulkLoad atomic.Bool
 
 	// The measurement starts again when leadership or slots changes.
 	leadership replica.Leadership
@@ -43,14 +46,18 @@ type loadMeter struct {
 }
 
 type loadWindowTotals struct {
-	startTime, busyTime time.Duration
-	commandCount        int
+	startTime, busyTime, bulkTime time.Duration
+	commandCount                  int
 	// startReadCount is the replica's total of reads at startTime.
 	startReadCount uint64
 }
 
 // GetLoad returns the latest measurement of this replica as a leader, or nil. It is safe on any goroutine, and the result is immutable.
 func (s *Server) GetLoad() *meridianv1.ShardLoad { return s.load.latest.Load() }
+
+// HasBulkLoad reports whether this replica executed an import or other heavy bulk work in its latest measurement as a leader. It is
+// safe on any goroutine.
+func (s *Server) HasBulkLoad() bool { return s.load.hasBulkLoad.Load() }
 
 // measureEntry adds an entry that the leader has executed since startTime. One with bulk calls does not count: an import
 // fills every shard for minutes, and must not change the placement for good.
@@ -59,7 +66,9 @@ func (s *Server) measureEntry(entry []byte, calls []routing.Call, startTime time
 	if slots := s.shard.Slots(); m.leadership != s.leadership || m.slots != slots {
 		m.restart(s.leadership, slots, loadWindowTotals{startTime: startTime, startReadCount: s.reads.servedCount})
 	}
-	if !hasBulkCall(calls) {
+	if hasBulkCall(calls) {
+		m.window.bulkTime += now - startTime
+	} else {
 		m.window.busyTime += now - startTime
 		visitInputs(codec.NewReader(convertSyntheticEntry(entry)[entryHeaderBytes:]), m.addCommand, func(packet []byte) { shard.VisitCommands(packet, m.addCommand) })
 	}
@@ -71,6 +80,7 @@ func (s *Server) measureEntry(entry []byte, calls []routing.Call, startTime time
 
 func (m *loadMeter) restart(leadership replica.Leadership, slots command.SlotRange, window loadWindowTotals) {
 	m.latest.Store(nil)
+	m.hasBulkLoad.Store(false)
 	m.leadership, m.slots, m.window, m.sampleStride = leadership, slots, window, 1
 	m.slotWeights = make([]float32, slots.Last-slots.First+1)
 }
@@ -100,6 +110,7 @@ func (m *loadMeter) addSlot(slot command.Slot) {
 
 func (m *loadMeter) finishWindow(now time.Duration, readCount uint64, rowBytes int64) {
 	seconds := float32((now - m.window.startTime).Seconds())
+	m.hasBulkLoad.Store(float32(m.window.bulkTime.Seconds()) >= minBulkFraction*seconds)
 	m.latest.Store(&meridianv1.ShardLoad{
 		CommandRate: float32(m.window.commandCount) / seconds, ReadRate: float32(readCount-m.window.startReadCount) / seconds,
 		BusyFraction: float32(m.window.busyTime.Seconds()) / seconds, Slots: summarizeSlots(m.slots.First, m.slotWeights), RowBytes: uint64(rowBytes),

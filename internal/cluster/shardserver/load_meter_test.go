@@ -56,3 +56,12 @@ func TestSlotSummaryCoversEverySlotInFewRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyHeavyBulkWorkIsABulkLoad(t *testing.T) {
+	for bulkTime, expected := range map[time.Duration]bool{loadWindow / 16: true, loadWindow / 100: false} {
+		meter := loadMeter{window: loadWindowTotals{bulkTime: bulkTime}}
+		if meter.finishWindow(loadWindow, 0, 0); meter.hasBulkLoad.Load() != expected {
+			t.Errorf("hasBulkLoad is %t after %v of %v", !expected, bulkTime, loadWindow)
+		}
+	}
+}

@@ -22,6 +22,7 @@ func (s testHealthSource) GetSyncTime() time.Duration        { return s.host.Sta
 func (s testHealthSource) ListApplyQueues() []platform.Queue { return nil }
 func (s testHealthSource) GetStealFraction() float64         { return 0 }
 func (s testHealthSource) IsBusy() bool                      { return false }
+func (testHealthSource) GetUtilization() float64             { return 0 }
 func (testHealthSource) LeadsBusyShards() bool               { return false }
 
 func startHealthTable(process *environment.Process, agent *Agent, host *replica.Host) *health.Table {

@@ -103,6 +103,7 @@ type Core struct {
 	isBusy    atomic.Bool
 	// busyShardsEndTime is the monotonic time until which the node leads busy shards.
 	busyShardsEndTime atomic.Int64
+	utilization       atomic.Pointer[float64]
 	derivedShards     derivedShards
 
 	mutex    sync.Mutex

@@ -40,6 +40,13 @@ func (s healthSource) LeadsBusyShards() bool {
 	return s.core.options.Runtime.MonotonicTime() < time.Duration(s.core.busyShardsEndTime.Load())
 }
 
+func (s healthSource) GetUtilization() float64 {
+	if utilization := s.core.utilization.Load(); utilization != nil {
+		return *utilization
+	}
+	return 0
+}
+
 func (s healthSource) ListApplyQueues() (queues []platform.Queue) {
 	s.core.mutex.Lock()
 	defer s.core.mutex.Unlock()

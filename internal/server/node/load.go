@@ -24,11 +24,14 @@ const stealAveragingTime, maxStealSampleWeight = 2 * time.Second, 0.15
 // clients of a slow peer add about a quarter to its work.
 const minBusyCoreFraction, minBusyAvailableFraction = 0.5, 0.7
 
+const minAvailableFraction = 0.5
+
 // A node's shards count as busy for busyShardsHoldTime after they were. They wait while another shard splits or stalls.
 const busyShardsHoldTime = 2 * time.Second
 
 // measureLoad adds the loads of the led shards and the progress of a merge to report, and then the figures of CoreOptions.MeasureLoad.
 func (c *Core) measureLoad(report *meridianv1.NodeReport) {
+	isImporting := false
 	for _, replica := range report.Replicas {
 		machine := c.findMachine(command.ShardID(replica.Group))
 		if machine == nil {
@@ -37,14 +40,15 @@ func (c *Core) measureLoad(report *meridianv1.NodeReport) {
 		progress := machine.GetMergeProgress()
 		replica.PreparedMerge, replica.FrozenIndex, replica.MergeError = progress.PreparedID, progress.FrozenIndex, progress.LastError
 		if replica.Leader {
-			replica.Load = machine.GetLoad()
+			replica.Load, isImporting = machine.GetLoad(), isImporting || machine.HasBulkLoad()
 		}
 	}
 	if c.options.MeasureLoad != nil {
 		c.options.MeasureLoad(report)
 		c.growth.recordUsage(report.Usage)
 		c.isBusy.Store(isBusy(report.Usage))
-		if leadsBusyShards(report) {
+		c.utilization.Store(new(computeUtilization(report.Usage)))
+		if isImporting || leadsBusyShards(report) {
 			c.busyShardsEndTime.Store(int64(c.options.Runtime.MonotonicTime() + busyShardsHoldTime))
 		}
 	}
@@ -68,6 +72,13 @@ func leadsBusyShards(report *meridianv1.NodeReport) bool {
 func isBusy(usage *meridianv1.NodeUsage) bool {
 	coreCount := float32(usage.CoreCount)
 	return usage.BusyCores > max(minBusyCoreFraction*coreCount, minBusyAvailableFraction*(coreCount-usage.UnavailableCores))
+}
+
+// computeUtilization returns the part of its available cores that the node of usage keeps busy. At least minAvailableFraction of
+// its cores count as available, so a node that others starve does not ask its peers for help.
+func computeUtilization(usage *meridianv1.NodeUsage) float64 {
+	coreCount := float64(max(1, usage.CoreCount))
+	return min(1, float64(usage.BusyCores)/max(minAvailableFraction*coreCount, coreCount-float64(usage.UnavailableCores)))
 }
 
 // cpuMeter measures how many cores the process keeps busy, and how many more it could get. It is safe for concurrent use.

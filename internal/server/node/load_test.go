@@ -53,3 +53,14 @@ func TestNodeLeadsBusyShardsOnlyIfHalfAreBusyWithCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestUtilizationIsThatOfTheAvailableCores(t *testing.T) {
+	for _, test := range []struct {
+		busyCores, unavailableCores float32
+		expected                    float64
+	}{{4, 0, 0.5}, {4, 3, 0.8}, {1, 7, 0.25}, {9, 0, 1}} {
+		if actual := computeUtilization(&meridianv1.NodeUsage{CoreCount: 8, BusyCores: test.busyCores, UnavailableCores: test.unavailableCores}); actual != test.expected {
+			t.Errorf("%+v of 8 cores: computeUtilization returned %v", test, actual)
+		}
+	}
+}
