@@ -73,7 +73,8 @@ func (s *sharedState) hasWorkBudget() bool { return s.entryVersion >= command.En
 
 // chargeBookCommand returns the refusal of c if budget does not cover its work on a local book.
 func (s *sharedState) chargeBookCommand(c *command.Command, budget *workBudget) *meridianv1.Error {
-	if !s.hasWorkBudget() {
+	// Each fill takes at least one unit of the quantity, so most orders are known to be free.
+	if !s.hasWorkBudget() || c.Type == command.TypePlaceOrder && c.Order.Quantity <= freeWorkUnits/(work.ExaminedRow+work.ChangedOrder) {
 		return nil
 	}
 	var meter work.Meter
