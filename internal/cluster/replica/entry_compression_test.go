@@ -49,7 +49,7 @@ func TestOnlyASaturatedLogCompressesEntries(t *testing.T) {
 		"earlier version": {clusterversion.Version6, 5 * saturatedLatency, false},
 	} {
 		c := newClusterAtVersion(t, test.version, test.syncLatency)
-		if writtenBytes := c.writeLargeValues(10); writtenBytes < largeValueBytes != test.isCompressed {
+		if writtenBytes := c.writeLargeValues(20); writtenBytes < largeValueBytes != test.isCompressed {
 			t.Errorf("%s: the log wrote %d bytes for a value of %d, expected %+v", name, writtenBytes, largeValueBytes, test)
 		}
 		if c.RunFor(saturationPeriod); c.writeLargeValues(1) < largeValueBytes {
@@ -58,10 +58,19 @@ func TestOnlyASaturatedLogCompressesEntries(t *testing.T) {
 	}
 }
 
+func TestAShortStallDoesNotStartCompression(t *testing.T) {
+	c := newClusterAtVersion(t, clusterversion.Version7, saturatedLatency/10)
+	c.writeLargeValues(1)
+	c.waitForLeader(c.nodes...).StallQueues("wal-write", saturationDelay/3)
+	if writtenBytes := c.writeLargeValues(3); writtenBytes < largeValueBytes {
+		t.Errorf("the log wrote %d bytes for a value of %d, expected no compression", writtenBytes, largeValueBytes)
+	}
+}
+
 func TestCompressedEntriesReachAFollowerAndSurviveAPowerLoss(t *testing.T) {
 	c := newClusterAtVersion(t, clusterversion.Version7, 5*saturatedLatency)
 	c.nodes[2].Kill()
-	if writtenBytes := c.writeLargeValues(10); writtenBytes >= largeValueBytes {
+	if writtenBytes := c.writeLargeValues(20); writtenBytes >= largeValueBytes {
 		t.Fatalf("the log wrote %d bytes for a value of %d, expected a compressed entry", writtenBytes, largeValueBytes)
 	}
 	c.cutPower(c.nodes...)

@@ -11,11 +11,12 @@ import (
 // A node without replicas writes nothing, and would get none while it reported the latency of a past stall.
 const latencyExpiryTime = 10 * time.Second
 
-// The log is saturated for saturationPeriod after a sync of saturatedSyncBytes at an averageLatency of saturatedLatency. The period
-// outlasts the relief that compression brings.
+// The log is saturated for saturationPeriod after a sync of saturatedSyncBytes, if averageLatency has been saturatedLatency for
+// saturationDelay. The delay outlasts a garbage collection, and the period the relief that compression brings.
 const (
 	saturatedSyncBytes = 128 << 10
 	saturatedLatency   = 4 * time.Millisecond
+	saturationDelay    = 300 * time.Millisecond
 	saturationPeriod   = 5 * time.Second
 )
 
@@ -29,7 +30,8 @@ type writeQueue struct {
 	flushedCount int
 	// averageLatency is a moving average of the time from flush to completion. Its last sample is from completionTime.
 	averageLatency, completionTime time.Duration
-	saturationEndTime              time.Duration
+	// lastFastTime is when a write last completed with averageLatency below saturatedLatency.
+	lastFastTime, saturationEndTime time.Duration
 }
 
 type pendingWrite struct {
@@ -77,7 +79,9 @@ func (q *writeQueue) complete(locations []wal.Location, now time.Duration) {
 		}
 		locations, completedBytes = locations[write.recordCount:], completedBytes+write.payloadBytes
 	}
-	if completedBytes >= saturatedSyncBytes && q.averageLatency >= saturatedLatency {
+	if q.averageLatency < saturatedLatency {
+		q.lastFastTime = now
+	} else if completedBytes >= saturatedSyncBytes && now-q.lastFastTime >= saturationDelay {
 		q.saturationEndTime = now + saturationPeriod
 	}
 	q.pending = slices.Delete(q.pending, 0, completedCount)
