@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -169,6 +170,32 @@ func (c *interceptedCluster) expectSameResult(t *testing.T, reader ledgerReader,
 	}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the %s differs from that without resharding (error %v)", reader.name, err)
+	}
+}
+
+// Three shards split at once, in a random order, while the reader goes on.
+func TestReadersSeeEachSlotOnceDuringConcurrentSplits(t *testing.T) {
+	for seed := range *reshardingSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random, cluster := rand.New(rand.NewPCG(seed, 0)), startSettledCluster(t, 3, 300)
+			slots := []command.Slot{command.SlotCount / 6, command.SlotCount / 2, command.SlotCount * 5 / 6}
+			for _, reader := range ledgerReaders {
+				random.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+				var splits sync.WaitGroup
+				startSplits, startIndex := sync.OnceFunc(func() { splits.Go(func() { cluster.SplitAt(slots...) }) }), random.IntN(3)
+				cluster.expectSameResult(t, reader, func(c *command.Command) {
+					c.Payload = query.LimitScan(c.Payload, 100+int(c.Slot)*4000/command.SlotCount)
+					if len(cluster.queries) >= startIndex {
+						startSplits()
+					}
+				})
+				startSplits()
+				splits.Wait()
+				for _, slot := range slots {
+					cluster.MergeAt(slot)
+				}
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package querytest
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,16 +29,27 @@ func (c *Cluster) Split(slot command.Slot) {
 	c.SplitAt((slots.First+slots.Last)/2 + 1)
 }
 
-// SplitAt is Split that makes slot, which must not be the first of its shard, the first of the new shard.
-func (c *Cluster) SplitAt(slot command.Slot) {
-	current := c.slotMap.Load()
-	index := findShardIndex(current, slot)
-	parent, child := current.Ranges[index], current.Ranges[index]
-	parent.Slots.Last, child.Slots.First, child.Shard = slot-1, slot, getNextShardID(current)
-	next := &command.SlotMap{Version: current.Version + 1, Ranges: slices.Replace(slices.Clone(current.Ranges), index, index+1, parent, child)}
-	for c.slotMap.Load() == current {
-		c.findServer(parent.Shard).ProposeSplit(shard.Split{SlotMap: next, Child: child.Shard})
+// SplitAt is Split that makes each of slots the first of a new shard. They must be in different shards, which split concurrently,
+// and not the first of those.
+func (c *Cluster) SplitAt(slots ...command.Slot) {
+	pending, current := map[command.ShardID]shard.Split{}, c.slotMap.Load()
+	for _, slot := range slots {
+		index := findShardIndex(current, slot)
+		parent, child := current.Ranges[index], current.Ranges[index]
+		parent.Slots.Last, child.Slots.First, child.Shard = slot-1, slot, getNextShardID(current)
+		current = &command.SlotMap{Version: current.Version + 1, Ranges: slices.Replace(slices.Clone(current.Ranges), index, index+1, parent, child)}
+		pending[parent.Shard] = shard.Split{SlotMap: current, Child: child.Shard}
+	}
+	for firstVersion := c.slotMap.Load().Version + 1; len(pending) > 0 || c.slotMap.Load().Version < current.Version; {
+		for parent, split := range pending {
+			if split.SlotMap.Version == firstVersion {
+				c.findServer(parent).ProposeSplit(split)
+			} else {
+				c.findServer(parent).ProposeSplitAfter(split, split.SlotMap.Version-1)
+			}
+		}
 		time.Sleep(10 * retryInterval)
+		maps.DeleteFunc(pending, func(_ command.ShardID, split shard.Split) bool { return c.findServer(split.Child) != nil })
 	}
 }
 
@@ -66,6 +78,11 @@ func (c *Cluster) startChild(child shardserver.Child, done func()) {
 		panic(err)
 	}
 	c.openShard(child.Child, child.Index)
-	c.slotMap.Store(child.SlotMap)
+	c.mutex.Lock()
+	// The children of concurrent splits may start in any order.
+	if child.SlotMap.Version > c.slotMap.Load().Version {
+		c.slotMap.Store(child.SlotMap)
+	}
+	c.mutex.Unlock()
 	done()
 }
