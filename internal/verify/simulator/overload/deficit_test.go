@@ -1,11 +1,13 @@
 package overload
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // addSkewedPlayers adds 1,023 pairs of connections whose rates follow a Zipf distribution with the exponent 0.7, the busiest first.
@@ -104,4 +106,23 @@ func TestRefusedCallsDoNotWaitForTheWholeBacklog(t *testing.T) {
 	for _, group := range groups {
 		expectAtMost(t, "the longest wait", group.Results.Latencies.GetPercentile(100), duration)
 	}
+}
+
+// The slower gateway reaches its target latency first, and then keeps the other below its own.
+func TestKnownIssueSlowerGatewayBearsAWholeDeficit(t *testing.T) {
+	t.Parallel()
+	const rate, duration = 2 * normalRate, 6 * time.Second
+	s := NewSimulation(25, 1.25*rate, loopbackLatency)
+	addClients := func() *Group {
+		return s.AddGroup(&Group{CredentialID: 1, ClientCount: 50, HasOneGateway: true, Class: routing.ClassInteractive, Rate: rate / 20, Timeout: time.Minute})
+	}
+	fast, slow := addClients(), addClients()
+	s.RunFor(3 * time.Second)
+	fast.Rate, slow.Rate, slow.ExtraLatency, s.Cluster.Capacity = rate/2, rate/2, 40*time.Millisecond, 0.85*rate
+	s.RunFor(duration)
+	var violation error
+	if slow.PendingCount > 4*fast.PendingCount {
+		violation = fmt.Errorf("%d calls wait for the slower gateway, and %d for the other", slow.PendingCount, fast.PendingCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
