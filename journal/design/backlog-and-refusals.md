@@ -1,6 +1,6 @@
 # Late retries, the backlog's share, and what a refusal proves
 
-Runs had `--stored-scale 0`, no checker and their data in memory, on cores of their own in a busy guest. Each figure is one run.
+Unless stated, runs had `--stored-scale 0`, no checker and their data in memory, on cores of their own in a busy guest. Each figure is one run.
 
 ## Calls without an answer
 
@@ -12,7 +12,9 @@ A connection now remembers the longest timeout that the queue has refused in the
 | Before | 43,400 | 1,623,101 | 1,068 |
 | After | 53,100 | 1,506,450 | 9 |
 
-The guest's speed varied by more than the difference in commits. On seven cores, three times 80,000/s committed 150,000/s before any change, but saturated the bots, whose own delay left 152,000 actions without that code.
+With all changes and the checker, which passed, four cores committed 70,600 of 195,000/s, and 19 of 1,458,368 other actions lacked that code. Offered 90,000/s in another run, they committed 62,700/s, and at most 77,000 in a second.
+
+The guest's speed varied by more than these differences in commits. On seven cores, three times 80,000/s committed 150,000/s before any change, but saturated the bots, whose own delay left 152,000 actions without that code.
 
 A margin of four latencies for every request was not built, because it would starve callers with short timeouts. Nor was an SDK rule against late retries, which needs three SDKs.
 

@@ -25,14 +25,23 @@ The floor is off while the node starts a quarter more than the sustained rate.
 
 `peak --stored-scale 0` with `slow_disk` on all three nodes for 1.5 s, twice, and no checker. The cells are the worst p99 of a second, in ms.
 
-TABLE
+| Machine and rate | Fault | Before | After |
+|---|---|---|---|
+| Quiet, 32 cores, 240,000/s; three alternating pairs | 40 ms more for each sync | 6,258; 1,605; 1,400 | 321; 321; 323 |
+| | 60 ms more | 11,075; 1,810; 2,064 | 1,720; 1,728; 1,736 |
+| | Then 60% of the CPU for 3 s, which is a real loss of capacity | 11,534; 5,242; 4,980 | 2,375; 3,276; 4,620 |
+| Seven cores of a busy one, 80,000/s; two pairs | 40 ms more | 868; 847 | 264; 303 |
+| | 60 ms more | 1,417; 1,359 | 622; 585 |
+
+The first run before the change had the most steal, moved leaders, and never recovered. The later build also had [these](saturated-leader.md) [changes](backlog-and-refusals.md). An action cost 77.0 to 77.5 µs, against 78.4 and 78.5 in the two other runs before.
+**At full size, 60 ms gains little**, probably because that latency is at the threshold of saturation.
 
 In the simulation, a step from 5 to 150 ms for 10 s now holds back no call.
 
 ## Cost, and what stands in the way
 
 - For a second or two after a real loss of capacity, the cluster holds several times the allowed queue.
-- **A latency above about 200 ms still counts as saturation**, and the rate that it takes away returns only with a quiet window. Two runs on a busy machine met unplanned seconds at 100 to 200 ms with idle cores. Calls waited 3.5 s in one, which had the decaying floor, and 13 s in the other,
-  which also had a CPU quota. The three runs of the earlier build met no such seconds, so they are no comparison.
+- **A latency above 160 to 200 ms still counts as saturation**, and the rate that it takes away returns only with a quiet window. Two runs on a busy machine met unplanned seconds at 100 to 200 ms with idle cores. Calls waited 3.5 s in one, which had the decaying floor, and 13 s in the other,
+  which also had a CPU quota. The earlier build met no such seconds there, and neither did the quiet machine.
 - A node has no sustained rate before its first quiet windows under load.
 - The floor removes only the wait in the gateway. The disk's own delay remains.
