@@ -6,3 +6,8 @@
 2. What stops a step from idle to 600,000 actions/s with default settings, and how many shards would it need?
 
 Twelve ledger machines of 8 cores are the target's size. Eight more run the bots, because [six were overloaded](twelve-machines.md#the-second-visit).
+
+**The questions of the second visit**, on the same size of cluster:
+
+3. Does a cluster with default settings split ahead during the import, and then survive the step?
+4. How does it take the market crash on the full world, which no release has run, and a power loss of all machines?
