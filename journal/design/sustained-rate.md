@@ -17,8 +17,9 @@ The base latency would have followed only at the minimum limit, and after 48 mor
 | A floor: the rate of recent windows without a wait, times the present latency. That rate decays by 1% in each limited window | The start of an overload counted as sustained, and the simulated cluster's queue reached 267 ms |
 | The same, with only windows of low latency | It covered 1.5 s. After 3 s of a latency near 100 ms the floor had decayed, and calls waited 1.9 s again |
 | **The rate falls only while the latency is near its cap, by an eighth in each window** | Chosen |
+| It falls in proportion to the excess over that threshold ("Lower the sustained rate by how far the latency exceeds its cap", removed in the next commit) | No gain on seven cores with 70 ms more for each sync: worst seconds of 823 and, in a disturbed run, 4,554 ms, against 679 and 823. Not run at full size |
 
-The last one tells the two causes apart by their response. If the cluster has lost capacity, the floor drives the latency to the cap within a few windows. If it has not, the latency stays where it is.
+The chosen one tells the two causes apart by their response. If the cluster has lost capacity, the floor drives the latency to the cap within a few windows. If it has not, the latency stays where it is.
 The floor is off while the node starts a quarter more than the sustained rate.
 
 ## Measurements

@@ -34,7 +34,7 @@ const (
 	// The base latency is the lower quartile of the last baseWindowCount windows whose latency the limit did not set.
 	// A node that starts under load has none of those, so its first initialWindowCount windows all count.
 	baseWindowCount, initialWindowCount = 64, 16
-	// A window has the weight rateWeight in limiter.meanRate, and takes up to as much off limiter.sustainedRate if it shows saturation.
+	// A window has the weight rateWeight in limiter.meanRate, and takes as much off limiter.sustainedRate if it shows saturation.
 	rateWeight = 0.125
 	// A cluster that serves rateMargin times limiter.sustainedRate is not short of requests.
 	rateMargin = 1.25
@@ -150,9 +150,8 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
 	l.recentLatency.Store(int64(latency))
 	if sampleCount > 0 {
-		excess := time.Duration(l.excessSum.Swap(0) / sampleCount)
-		l.updateBaseLatency(latency, excess)
-		l.updateRates(bytesPerSecond, latency, excess)
+		l.updateBaseLatency(latency, time.Duration(l.excessSum.Swap(0)/sampleCount))
+		l.updateRates(bytesPerSecond, latency)
 	}
 	minLimitBytes := l.minLimitBytes
 	if l.meanRate < l.sustainedRate*rateMargin {
@@ -177,13 +176,12 @@ func (l *limiter) computeChange(priority priority, bytesPerSecond float64, laten
 }
 
 // updateRates lets sustainedRate rise only in a window without a queue. If the cluster can no longer serve that rate, the cost
-// that it allows in flight drives the latency to its cap within a few windows. Only that lowers it while requests wait, and the
-// faster the further the full latency exceeds the cap.
-func (l *limiter) updateRates(bytesPerSecond float64, latency, excess time.Duration) {
+// that it allows in flight drives the latency to its cap within a few windows. Only that lowers it while requests wait.
+func (l *limiter) updateRates(bytesPerSecond float64, latency time.Duration) {
 	l.meanRate += rateWeight * (bytesPerSecond - l.meanRate)
 	isBinding := l.isBinding[priorityOrdinary].Load()
-	if threshold := l.getLatencyCap() * 7 / 8; isBinding && latency > threshold {
-		l.sustainedRate *= 1 - rateWeight*min(float64(latency+excess-threshold)/float64(threshold), 1)
+	if isBinding && latency > l.getLatencyCap()*7/8 {
+		l.sustainedRate *= 1 - rateWeight
 	} else if !isBinding && latency <= l.getTargetLatency(priorityDeferred) {
 		l.sustainedRate = l.meanRate
 	}

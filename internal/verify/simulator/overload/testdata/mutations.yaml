@@ -352,5 +352,5 @@
 - name: sustained-rate-falls-in-saturation
   test: TestLimitFollowsALowerCapacity
   file: internal/server/admission/limit.go
-  original: "l.sustainedRate *= 1 - rateWeight*"
-  mutated: "l.sustainedRate *= 1 - 0*"
+  original: "l.sustainedRate *= 1 - rateWeight"
+  mutated: "_ = l"
