@@ -47,3 +47,75 @@ On tmpfs they did not, so the probable cause is that three nodes wrote their che
 
 **Not measured:** run C itself, with separate machines, 60,000 actions/s, an old disk and a cold page cache. A replica can still have up to 60 s of log to replay, and
 one that stops before its checkpoint is durable replays the same entries again.
+
+## Serving from the newest checkpoint
+
+### Where the time went
+
+`cluster-restart --stored-scale 0 --rate 150000` on an idle 32-core guest, without the checker. The target is commits within 3 s of the nodes' start. In 98d9846c:
+
+| Phase | Time, s | Bound by |
+|---|---|---|
+| The identity, the lineage and the log position | 0.02 | |
+| Reading the log: up to 45 s of it, on each of three nodes | 1.9 to 2.1 | The one disk. It reads about 1.6 GB/s in a smaller guest |
+| Opening the stores and histories | up to 0.3 | Rebuilding each history's newest index |
+| The clock, the elections and the clients' handshakes | up to 0.6, beside the replay | After a power loss the recovery probes make that 1.1 s |
+| The leaders' replay | 1.5 to 8 | One core for each shard. The elected replica had up to 45 s of log, or the import too |
+| The followers' replay | 20 and more | It took 70% of the CPU while the clients' backlog waited |
+
+No recovery check is on the critical path except the read of the whole log, and none was changed.
+
+### Changes
+
+| Change | Why |
+|---|---|
+| **The replicas of a group save in turn** (4889e254) | The newest of three checkpoints is a third of a period old at most, for the same number of checkpoints. The turns follow from the system clock, so no format changes. A leader that assigns them would need a message and a cluster version |
+| **A replaying leader transfers to a voter that is 1,024 entries ahead** (the same) | It used to wait until that one had finished, and followers do not replay while their node's leaders do. A leader's backlog is now posted a batch at a time, so that it stops at the transfer |
+| **The shortest replay goes first, and a node that leads replays on a quarter of its cores** (the same) | The shortest belongs to the future leader. The clients' backlog gets the other cores |
+| **The block cache has four locks for each processor** (03d8eeec) | See below |
+| **The period is 15 s from 80 MiB of entries on** (0086118b) | It halves both the log and the replay. Until 160 MiB it was 30 s |
+| **The next segment is read while one is scanned** (0c45a698) | 1.18 to 1.28 s for 1 GiB instead of 1.47 to 1.90, on a busy disk. Three nodes that saturate one disk gain nothing |
+
+**The first guess, that a replay is bound by its CPU, was wrong at full size.** One node alone, with five replicas replaying, used 1.5 cores. A trace of 2 s had 1.8 s of waits for the locks of Pebble's block cache, and 4.5 s between
+their release and the waiter's start. Pebble makes 4 shards instead of 40 if a shard would have under 4 MiB, which holds for 128 MiB and 10 processors. The node's timer slack probably lengthens each hand-over.
+A larger cache with the difference reserved has all shards. On one stored node, the five shortest replays took 1.5 to 2.2 s in three runs with it, and 3.1 s or more in two without.
+
+### Results
+
+Three alternating runs of each pair, on that guest. Times are in seconds from the nodes' start. *Normal* is `recovery_seconds`.
+
+| Build | First commit | First commit of the last shard | Backlog answered | Normal |
+|---|---|---|---|---|
+| 98d9846c, with cgo | 3.7, 4.0, 3.9 | 8.3, 8.9, 10.1 | 17.9, 21.8, 20.0 | never, never, 24.9 |
+| 4889e254's changes, with cgo | 4.1, 4.0, 4.4 | 8.0, 8.5, 7.9 | 12.7, 13.0, 14.8 | 12.9, 13.9, 16.8 |
+| 0db9b047, which has them, without cgo | 4.5, 4.7, 4.5 | 9.1, 8.1, 8.1 | 19.2, 12.8, 13.1 | never, 15.1, 15.1 |
+| **And the cache's locks and the shorter period** | 2.3, 2.6, 2.2 | 4.0, 4.7, 4.0 | 10.4, 11.6, 8.9 | 15.1, 21.1, 9.1 |
+
+The second pair had 13 to 80 s of steal a run, and single seconds above 50 ms before the fault too. The last two changes were measured only together at this size.
+
+At `--scale 0.3 --rate 50000` on 8 cores of a shared guest, one run each:
+
+| Build | First commit, of the first and the last shard | Backlog answered | Normal |
+|---|---|---|---|
+| 98d9846c | 2.5, 4.3 | 14.7 | 15.5 |
+| Turns, the transfer and the order, with followers on half the cores | 1.4, 2.8 | 5.3 | 11.3 |
+| And on a quarter; twice | 1.7, 2.5; 1.2, 2.1 | 4.2; 3.3 | 4.3; 3.6 |
+| All changes, after a loss of the log positions and of the clean page cache | 1.6, 3.8 | 5.9 | 6.5 |
+
+**Reading up to eight segments at once lost** (7eb966f9, removed in 0c45a698). It took 0.55 s for 1 GiB, but a neighbour's syncs then had a p99 of 104 to 114 ms instead of 9 to 16. In a rolling upgrade on one disk, each start gave the other nodes a second with a p99 of 110 to 310 ms.
+
+### Costs
+
+- The followers finish later or no sooner: a node was ready 22 to 26 s after its start, and before after 26 to 42 s. Until then, the loss of a leader costs the rest of a replay.
+- Most leaderships move twice: to the newest checkpoint, and back to their preferred node.
+- PERIODCOST
+
+### What stands in the way
+
+**The first commits come within 3 s, but the last shard's come after 4.0 to 4.7 s.** That is 0.85 to 1.45 s to read the log, 0.3 s to open, and 2.3 to 3.1 s to replay 5 to 6 s of entries on one core. The first 1,000 entries take 1.3 s and each further
+1,000 about 0.7 s, because the replay loads nearly every online account. In a profile, loading is 41% of the replay: 28% in Pebble and 14% decoding. Neither of these was built:
+
+- A table in memory of the newest checkpoint's rows would save at most that 28%, and bypasses Pebble's ordering of tables.
+- A period of 7.5 s would save about 1.3 s, and double the checkpoints' CPU again.
+
+CGOTEXT

@@ -56,3 +56,15 @@ The longest waits were 0.53, 2.38 and 1.62 s.
 
 One wrong guess: a late answer lingers for a sixth of its age, which takes distance for overload, and that stage had 7.5 ms. Without the part that the base latency explains, it had 4.4 and 5.4 ms, but the p50 and the p99
 did not move in two pairs of runs. The last answer of a batch is written at once, so the slow ones seldom linger. The change was not kept.
+
+### With the faults, on reserved cores
+
+The shortfall was repeated by taking cores away, with the faults this time. These are single runs of `site-loss --rate 60000 --stored-scale 0` with 98d9846c, without the checker. The six nodes, the bots and the proxy share the cores, and nothing else ran there.
+
+| Cores | Duration, s | Committed/s | p50, ms | Longest wait at each of the three losses, s |
+|---|---|---|---|---|
+| 10 | 40 | 59,991 | 103; 62 to 70 with all sites up | 0.6, 2.9, 2.6 |
+| 4 | 20 | 34,637 | 6,128 | 2.6, 31.9, 31.9 |
+
+On 10 cores, with the leaders in the middle site and a commit round trip of 60 ms, the backlog of a loss drained at 82,000 actions/s. So no window limits the ledger to 60,000 even there. The median sample waited 0.2 ms for admission, and 6 ms for its proposers.
+The nodes need 74 µs an action and the bots 13, which with the proxy's 2.8 cores is 8 cores. Nothing was changed.

@@ -43,3 +43,23 @@ With segments of 34 KiB and all files on a shared disk, until that had too littl
 - **A run toward 200 million actions**, with all files in memory and an audit every few seconds, was stopped at 250,000 segments, about 175 million actions, when it took 20 GB. It has no measurement after its first step.
   One follower's history had stopped at segment 190,821, about four minutes earlier, with 8,804 receipts and no warning or error in its log. The other two went on, and grew to 3 GB each, of which 0.25 GB was history. Whether that process hung, crashed or was killed
   is not known, because its log was deleted before anyone read its end. A repetition found [a panic](../bugs/lost-failures.md), which is fixed.
+
+## The collapse at 60,000 actions/s, with a control
+
+**The p99 of 20 s was a lack of CPU. It does not occur with enough cores, and it occurs without an archive with too few.** These are single runs of `aged --stored-scale 0` with 98d9846c, on 12 new shards with segments of 1 MiB and
+without the checker. The archive is SeaweedFS on the same cores, with `--archive-redundant --archive-local-size 4MiB`. No other process ran on those cores, but the disk was shared.
+
+| Cores, for the nodes, the bots and the store | Duration, s | Archive | Committed/s | p50, ms | p99, ms | Worst window, ms |
+|---|---|---|---|---|---|---|
+| 20, as in the runs that failed | 60 | Yes | 59,988 | 9 | 25 | 36 |
+| 10 | 30 | Yes | 59,939 | 20 | 61 | 98 |
+| 10 | 30 | No | 60,018 | 17 | 48 | 69 |
+| 5, with half the players | 20 | Yes | 39,756 | 3,310 | 10,879 | 10,945 |
+| 5, with half the players | 20 | No | 48,030 | 639 | 5,374 | 5,439 |
+
+The nodes and bots need about 100 µs an action, or 6 cores. At load averages of 80 to 110 on 32 cores, a fair share of 20 cores is 6 to 8, and an open loop above its capacity falls further behind each second.
+
+The archive adds no wait, and on 10 cores no CPU to the nodes: 86 µs an action in both runs. But the store shares the cores in this setup. It took 2 to 4 cores in the first run, and about half of one in the fourth.
+The probable reason is that with 4 MiB of local history most of the workload's history pages are read from it; its requests were not counted. The store refused one upload of the first run with an internal error.
+
+Nothing was changed. **Not run:** 60,000 actions/s on twelve shards that are old as well.
