@@ -108,7 +108,8 @@ At `--scale 0.3 --rate 50000` on 8 cores of a shared guest, one run each:
 
 - The followers finish later or no sooner: a node was ready 22 to 26 s after its start, and before after 26 to 42 s. Until then, the loss of a leader costs the rest of a replay.
 - Most leaderships move twice: to the newest checkpoint, and back to their preferred node.
-- PERIODCOST
+- The shorter period applies from about 76,000 to 150,000 actions/s on 12 shards. In one pair of runs with a shard's load at the upper end, checkpoints took 2.5% of the CPU instead of 1.9%, and an action 85.5 µs instead of 84.1.
+  Above that range, a period has 80 to 160 MiB, where it had 96 to 160. That was not measured.
 
 ### What stands in the way
 
@@ -118,4 +119,16 @@ At `--scale 0.3 --rate 50000` on 8 cores of a shared guest, one run each:
 - A table in memory of the newest checkpoint's rows would save at most that 28%, and bypasses Pebble's ordering of tables.
 - A period of 7.5 s would save about 1.3 s, and double the checkpoints' CPU again.
 
-CGOTEXT
+### Builds with cgo
+
+Pebble's cache is then in the C heap, which glibc grows by an `mprotect` for every few blocks. Each waits for the step of `hugepage.Heap.Populate` that holds the lock of the address space, and such a step takes 10 to 20 ms while the guest's host has to supply the memory.
+**The arenas are now writable as a whole from their creation**, by `mallopt` in a constructor. One stored node was started four times with each build in turn, and observed for 4 s. The padding was set by its environment variable.
+
+| Build | Mean number of threads in `mprotect` | User time, s | Replicas that finished their replay |
+|---|---|---|---|
+| With cgo | 0.1, 0.8, 1.3, 1.4 | 10.7, 4.6, 3.5, 4.3 | 7, 2, 2, 2 |
+| With cgo and a padding of 64 MiB | 0 | 12.4, 8.0, 10.5, 12.0 | 8, 6, 6, 7 |
+| Without cgo | 0 | 12.8, 10.7, 12.1, 10.9 | 8, 6, 7, 6 |
+
+An earlier series showed no gain, and I almost dropped the idea: its runs followed each other at once, probably on memory that the host still supplied. These have 5 s between them. A padding of 16 MiB did not help, since the arenas outgrow it.
+The padding cost 13 and 4 MB of a node's peak RSS at memory limits of 512 and 128 MiB, in one pair each. `cluster-restart` was not repeated at full size with it.

@@ -46,3 +46,22 @@ A replica with a backlog is left out, since its checkpoint would wait for that.
 The checkpoints took 0.13 to 0.19 s, and a replica then replayed about 100 entries instead of 3,000 to 14,000. The third run counted 2 elections, although its logs show a transfer before each change of a leader. That is unexplained.
 
 **Not measured:** the change in the full world, whose checkpoints are larger. **What remains:** a killed node still replays its log, and every node applies the entries of its outage.
+
+## A real upgrade from 57a4dd7e, with a rollback
+
+The benchmark of 57a4dd7e ran `peak --scale 0.6 --stored-scale 0 --rate 60000` for 120 s on 20 cores, with its checker. Three `restart_nodes` faults went to bdba1b63 at 4 s, back at 42 s, and forward at 67 s. The old binary was built with cgo, and the new one without.
+
+| Round | Stopped by | Started by | Ready after, s | The same at 45,000/s on 10 cores, with an earlier build of the new binary, with cgo |
+|---|---|---|---|---|
+| Upgrade | old | new | 5.1, 6.0, 7.4 | 4.0, 6.5, 7.0 |
+| Rollback | new | old | 17.0, 10.1, 4.4 | 2.8, 3.0, 2.9 |
+| Upgrade | old | new | 8.2, 6.6, 5.1 | 11.3, 7.5, 10.7 |
+
+**The upgrade and its rollback work.** The checker passed 16.1 and 9.9 million steps, with no unanswered action, unknown outcome or lost session. In the first run, `status --wait` returned at once after the last node was ready, and
+**`finalize-upgrade` took 0.5 s under the load**, which went on for 22 s at version 7. In the second it was called too early, and refused with the name of the node that still had the old binary. The earlier finding that it succeeded only without load
+fits that: the rounds lasted until the load's end.
+
+- 57a4dd7e saves no checkpoint at its stop, so an upgrade from it replays 15 to 30 s of log on half the cores. That takes longer for each node of the first round, whose log has grown since the import.
+- The slow starts of the rollback had only 240 entries a replica to replay, and the other nodes' latency shows that the cores were free. The probable cause is the [wait of a build with cgo](../design/restart-replay.md#builds-with-cgo) for the population of its heap,
+  which lasts about 15 s on such a guest. That was measured and removed in the new binary, but not traced in the old one.
+- That slow rollback made the last two rounds overlap, so two nodes were down at once and the shards stalled for 1.5 s. The p99 of the run was 659 ms for that reason. Another run was aborted by such an overlap, after one start of the old binary that took 10.1 s.
