@@ -107,6 +107,8 @@ At `--scale 0.3 --rate 50000` on 8 cores of a shared guest, one run each:
 ### Costs
 
 - The followers finish later or no sooner: a node was ready 22 to 26 s after its start, and before after 26 to 42 s. Until then, the loss of a leader costs the rest of a replay.
+- The postponed replay needs spare cores. Three nodes on 7 cores at 50,000 actions/s, each with its one replaying follower, had a p99 of 70 to 156 ms for 10 s after the backlog in one run, and were normal after 15.6 s instead of 10.6 to 12.6.
+  On 8 cores that p99 was 30 to 40 ms. A limit that follows the idle processors was not built.
 - Most leaderships move twice: to the newest checkpoint, and back to their preferred node.
 - The shorter period applies from about 76,000 to 150,000 actions/s on 12 shards. In one pair of runs with a shard's load at the upper end, checkpoints took 2.5% of the CPU instead of 1.9%, and an action 85.5 µs instead of 84.1.
   Above that range, a period has 80 to 160 MiB, where it had 96 to 160. That was not measured.
