@@ -73,3 +73,11 @@ In each, five or six more cores were busy for the first 3 to 6 s, with no effect
 | A renewed `default.pgo`, from 299 s of samples | -1.9, +0.2, +0.1 and +0.5% of the replay, in four pairs on one CPU. One with the samples of 12 machines: +1.4, +0.5, -0.3 and -0.5%. It stays |
 | Searches of pages, 2.7% on 12 machines | Nearly all in the last page, which is already prefetched. Not changed |
 | The work budget and the accounting of cold memory | +1.9, +1.5 and -0.4% of a replay of entries of the previous version |
+
+The runs above took 81 to 86 µs, against 76 to 85 for 98d9846c on another guest. At a third of the size, one profiled run each on a busy guest had 71.7 µs for 98d9846c and 72.8 for bdba1b63. There the inputs took 8% more samples, writes to clients 17% more,
+and compression 0.9% of all, mostly after collections, which no longer start it. No alternating runs at the full rate settle whether the CPU rose.
+
+## Checks
+
+With the emulated disk at 20 and 25 MiB/s and 20,000 actions/s, the checker passed `cluster-restart` and `rolling-restart`. The nodes of the first compressed for two thirds of the time.
+An earlier run of the second was interrupted by my limit of 100 s, before it had a result.
