@@ -203,10 +203,11 @@ func (p *planner) replaceReplica(g *group) {
 	}
 	const deadReason = "the node is dead"
 	isDead := func(r replica) bool { return r.node.IsDead }
+	mayMove := !g.IsSplitting || g.AwaitsStalledSplit
 	switch {
 	case p.moveFirstReplica(g, sources, isDead, deadReason):
-	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return r.LacksSpace }, "the node lacks space, or its disk hangs"):
-	case !g.IsSplitting && p.moveFirstReplica(g, sources, func(r replica) bool { return !r.node.IsActive }, "the node is drained"):
+	case mayMove && p.moveFirstReplica(g, sources, func(r replica) bool { return r.LacksSpace }, "the node lacks space, or its disk hangs"):
+	case mayMove && p.moveFirstReplica(g, sources, func(r replica) bool { return !r.node.IsActive }, "the node is drained"):
 	default:
 		switch index := slices.IndexFunc(sources, func(r replica) bool { return r.IsIncoming && r.isLost() }); {
 		case index < 0:

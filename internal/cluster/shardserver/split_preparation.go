@@ -81,6 +81,9 @@ func (s *Server) ProposeSplitAfter(split shard.Split, awaitedVersion uint64) {
 	})
 }
 
+// WithdrawSplit discards the split of ProposeSplitAfter, unless that has been proposed. It is safe on any goroutine.
+func (s *Server) WithdrawSplit() { s.post(func() { s.nextSplit.input = nil }) }
+
 // continueSplitPreparation follows each checkpoint.
 func (s *Server) continueSplitPreparation() {
 	switch next := &s.nextSplit; {

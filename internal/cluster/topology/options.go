@@ -48,6 +48,7 @@ type Options struct {
 	// PrepareSplit tells the local replica of the parent of split that it is about to split. It then saves a checkpoint.
 	PrepareSplit func(split Split)
 	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
+	// With nil metadata, it withdraws a proposal that is not logged yet.
 	ProposeSplit func(split Split, metadata []byte)
 	// PrepareMerge tells the local replica of shard, in each tick, that it is a parent of the merge mergeID, and with 0 that it no longer is.
 	PrepareMerge func(shard command.ShardID, mergeID uint64, isUpper bool)

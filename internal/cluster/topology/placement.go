@@ -93,7 +93,7 @@ func (p *planner) canTakeReplicas(node *meridianv1.NodeRecord) bool {
 }
 
 func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cluster {
-	startableSplitCount := p.countStartableSplits()
+	startableSplitCount := p.countStartableSplits(p.leaders)
 	cluster := placement.Cluster{
 		Nodes: make([]placement.Node, len(p.Nodes)), Groups: make([]placement.Group, len(groups)),
 		ReplicaCount: p.GetReplicaCount(), LeaderSites: p.Policy.GetLeaderSites(), IsPaused: p.Policy.GetPaused(),
@@ -111,8 +111,10 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 			BusyCores: load.busyCores, UnavailableCores: load.unavailableCores, RecentUsedCores: load.recentUsedCores,
 		}
 	}
+	stalled := p.findStalledSplit(p.leaders)
 	for index, group := range groups {
 		cluster.Groups[index] = p.describeGroup(group)
+		cluster.Groups[index].AwaitsStalledSplit = stalled != nil && group.Child.GetId() > stalled.Child.Id
 	}
 	if upper := p.findMergingShard(); upper != nil {
 		cluster.Merge = placement.PlannedMerge{Lower: upper.Merge.Lower, Upper: upper.Id, HasStarted: upper.Merge.Merged != nil}

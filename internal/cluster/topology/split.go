@@ -101,10 +101,20 @@ func (s State) hasSplit() bool {
 
 func (s State) supportsConcurrentSplits() bool { return s.Active() >= clusterversion.Version7 }
 
+// findStalledSplit returns the parent of the first split that has no report in leaders, or nil. All later splits wait for it.
+func (s State) findStalledSplit(leaders map[uint32]*meridianv1.ReplicaReport) *meridianv1.GroupRecord {
+	for _, parent := range s.listSplittingShards() {
+		if leaders[parent.Id] == nil {
+			return parent
+		}
+	}
+	return nil
+}
+
 // countStartableSplits returns how many more splits may be in progress.
-func (s State) countStartableSplits() int {
+func (s State) countStartableSplits(leaders map[uint32]*meridianv1.ReplicaReport) int {
 	maxCount := 1
-	if s.supportsConcurrentSplits() {
+	if s.supportsConcurrentSplits() && s.findStalledSplit(leaders) == nil {
 		maxCount = maxConcurrentSplitCount
 	}
 	return min(maxCount, MaxShardCount-len(s.Shards())) - len(s.listSplittingShards())
@@ -125,7 +135,7 @@ func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
 
 // startSplit plans the split of the shard that ends at lastSlot, and returns the child's ID.
 func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
-	shard, parent := p.FindGroup(id), p.findPlannedParent(id)
+	shard, parent, leaders := p.FindGroup(id), p.findPlannedParent(id), findLeaders(p.State, p.observer.getReport)
 	switch {
 	case parent != nil || shard.GetChild() != nil && lastSlot == shard.Child.FirstSlot-1:
 		// A status lists both halves before finishSplits has recorded them.
@@ -142,9 +152,9 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 		return 0, fmt.Errorf("shard %d has only slot %d", id, shard.FirstSlot)
 	case len(p.Shards()) >= MaxShardCount:
 		return 0, fmt.Errorf("the cluster has %d shards, which is the limit", len(p.Shards()))
-	case p.countStartableSplits() <= 0:
+	case p.countStartableSplits(leaders) <= 0:
 		return 0, retryableError{fmt.Errorf("shard %d is being split", p.listSplittingShards()[0].Id)}
-	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
+	case !isInPlace(shard, leaders[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
 	return p.addChild(shard, (shard.FirstSlot+shard.LastSlot+1)/2, false, "split in the middle: an operator asked for it"), nil
@@ -198,26 +208,21 @@ func isChildReported(parent *meridianv1.GroupRecord, getReport func(node uint32)
 	})
 }
 
-// applyExecutedSplits applies the last split whose child is reported, and those before it, which have taken effect too. It reports
-// whether there was any.
-func (d *draft) applyExecutedSplits(getReport func(node uint32) *meridianv1.NodeReport) bool {
-	parents := d.listSplittingShards()
+// applyExecutedSplits applies the last split whose child is reported, and those before it, which have taken effect too. It returns
+// their parents as they were. An earlier child that no node has yet must not keep a later one from being recorded, and so from repairs.
+func (d *draft) applyExecutedSplits(getReport func(node uint32) *meridianv1.NodeReport) (parents []*meridianv1.GroupRecord) {
+	parents = d.listSplittingShards()
 	for len(parents) > 0 && !isChildReported(parents[len(parents)-1], getReport) {
 		parents = parents[:len(parents)-1]
 	}
 	for _, parent := range parents {
 		d.applySplit(parent)
 	}
-	return len(parents) > 0
+	return parents
 }
 
-// finishSplits stops at a child that no node reports, because the replicas of its parent must stay until one has created it.
 func (p *planner) finishSplits() {
-	for _, parent := range p.listSplittingShards() {
-		if !isChildReported(parent, p.observer.getReport) {
-			return
-		}
-		p.applySplit(parent)
+	for _, parent := range p.applyExecutedSplits(p.observer.getReport) {
 		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
 	}
 }
@@ -231,6 +236,8 @@ type splitAttempt struct {
 	nextTick   int64
 	count      int
 	isProposed bool
+	// configurationIndex is that of the voters in the last proposal.
+	configurationIndex uint64
 }
 
 // continueSplit first has every replica save a checkpoint. The shard pauses at the split for another
@@ -247,17 +254,22 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 	if !attempt.isProposed && group.CheckpointIndex >= attempt.preparedIndex {
 		attempt.nextTick = min(attempt.nextTick, r.agent.tick+splitFollowerTickCount)
 	}
-	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick {
+	// A proposal may wait for other splits while replicas move, and must not keep the earlier voters.
+	isOutdated := attempt.isProposed && attempt.configurationIndex != group.ConfigurationIndex
+	if group.State != replica.StateLeader || r.agent.tick < attempt.nextTick && !isOutdated {
 		return
 	}
 	split := r.agent.State().findSplit(record.Id)
 	if metadata, isValid := encodeChildVoters(group.Members, split.Nodes[0]); isValid {
 		r.agent.options.ProposeSplit(split, metadata)
 		attempt.nextTick, attempt.isProposed = r.agent.tick+splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift), true
+		attempt.configurationIndex = group.ConfigurationIndex
 		// A proposal that waits for an earlier split has delayed no caller.
 		if split.AwaitedVersion == 0 {
 			attempt.count++
 		}
+	} else if isOutdated {
+		r.agent.options.ProposeSplit(split, nil)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -45,11 +46,9 @@ func TestConcurrentSplitsTakeEffectAndAreRecordedInTheOrderOfTheirChildren(t *te
 	// The second child exists, so the first split has taken effect too, although no node reports its child.
 	p.reportChild(5)
 	status := buildStatus(p.State, map[uint32]*meridianv1.NodeReport{2: p.observer.getReport(2)})
-	if p.plan(); p.SlotMapVersion != 1 || len(status.Shards) != 5 {
-		t.Fatalf("slot map version %d and %d shards in the status, expected 1 and 5", p.SlotMapVersion, len(status.Shards))
+	if p.plan(); p.SlotMapVersion != 3 || len(status.Shards) != 5 {
+		t.Fatalf("slot map version %d and %d shards in the status, expected 3 and 5", p.SlotMapVersion, len(status.Shards))
 	}
-	p.reportChild(4)
-	p.plan()
 	if remaining := p.ListSplits(); !slices.Equal(p.BuildSlotMap().Ranges, splits[1].SlotMap.Ranges) || len(remaining) != 1 ||
 		remaining[0].AwaitedVersion != 0 || remaining[0].SlotMap.Version != 4 || !slices.Equal(remaining[0].SlotMap.Ranges, splits[2].SlotMap.Ranges) {
 		t.Fatalf("slot map %+v and splits %+v after two were recorded", p.BuildSlotMap(), remaining)
@@ -80,5 +79,57 @@ func TestLargeClusterSplitsAheadExceptWhereAnOperatorHasMerged(t *testing.T) {
 	p.planUnderLoad(50, &meridianv1.ShardLoad{RowBytes: 1 << 30})
 	if splits := p.ListSplits(); len(splits) != 2 || p.FindGroup(5).Child != nil || !strings.Contains(p.FindGroup(2).LastChange.Description, "1.0 GiB of rows") {
 		t.Fatalf("splits %+v, expected those of the shards 1 and 2", splits)
+	}
+}
+
+func TestSplitWithoutALeaderAdmitsNoOtherAndBlocksNoDrain(t *testing.T) {
+	p := newTestPlanner(t, 7, 3, 3, 3)
+	p.plan()
+	p.advance()
+	for _, id := range []uint32{1, 2} {
+		if _, err := p.startSplit(id, p.FindGroup(id).LastSlot); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// The drained node is in the only rack with a spare node.
+	drained := p.FindGroup(2).Placement[slices.IndexFunc(p.FindGroup(2).Placement, func(node uint32) bool { return p.sharesRack(node, []uint32{1}) })]
+	p.editNode(drained).State = meridianv1.NodeState_NODE_STATE_DRAINING
+	p.advance()
+	if p.plan(); !slices.Contains(p.FindGroup(2).Placement, drained) {
+		t.Fatal("a replica has moved while its split could take effect")
+	}
+	p.advance()
+	p.findLeaderReport(p.FindGroup(1)).Leader = false
+	if _, err := p.startSplit(3, p.FindGroup(3).LastSlot); !errors.As(err, new(retryableError)) || !strings.Contains(err.Error(), "shard 1 is being split") {
+		t.Errorf("a third split has the error %v, expected a retryable one that names shard 1", err)
+	}
+	if p.plan(); slices.Contains(p.FindGroup(2).Placement, drained) {
+		t.Errorf("shard 2 has the placement %v while node %d is drained", p.FindGroup(2).Placement, drained)
+	}
+}
+
+func TestWaitingSplitIsProposedAgainOrWithdrawnWhenItsVotersChange(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 2, 3)
+	p.plan()
+	p.addChild(p.FindGroup(1), 100, false, "test")
+	p.addChild(p.FindGroup(2), 9000, false, "test")
+	var lengths []int
+	agent := &Agent{options: Options{PrepareSplit: func(Split) {}, ProposeSplit: func(_ Split, metadata []byte) { lengths = append(lengths, len(metadata)) }}}
+	agent.state.Store(p.Topology)
+	r, local := reconciler{agent: agent}, &localGroup{}
+	group := replica.GroupStatus{State: replica.StateLeader, Members: []replica.MemberStatus{{Replica: replica.InitialID(1)}, {Replica: replica.InitialID(2)}}}
+	runTick := func() {
+		agent.tick++
+		r.continueSplit(group, p.FindGroup(2), local)
+	}
+	for range splitFollowerTickCount + 2 {
+		runTick()
+	}
+	group.ConfigurationIndex, group.Members = 1, append(group.Members, replica.MemberStatus{Replica: replica.InitialID(3), IsJoining: true})
+	runTick()
+	group.ConfigurationIndex, group.Members[2].IsJoining = 2, false
+	runTick()
+	if runTick(); !slices.Equal(lengths, []int{16, 0, 24}) {
+		t.Fatalf("the proposals have %v bytes of voters, expected 16, 0 and 24", lengths)
 	}
 }

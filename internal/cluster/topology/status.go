@@ -66,7 +66,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		ActiveVersion:      uint32(state.Active()), RequiredVersion: uint32(state.Required()),
 	}
 	getReport := func(node uint32) *meridianv1.NodeReport { return reports[node] }
-	if next := newDraft(state); next.applyExecutedSplits(getReport) {
+	if next := newDraft(state); len(next.applyExecutedSplits(getReport)) > 0 {
 		// The child commits actions without the topology group, and backups and seals take their shards from the status.
 		state, status.Settled = next.State, false
 	}

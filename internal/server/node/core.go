@@ -342,7 +342,9 @@ func (c *Core) prepareSplit(split topology.Split) {
 }
 
 func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
-	if machine := c.findMachine(split.Parent); machine != nil {
+	if machine := c.findMachine(split.Parent); machine != nil && metadata == nil {
+		machine.WithdrawSplit()
+	} else if machine != nil {
 		machine.ProposeSplitAfter(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata}, split.AwaitedVersion)
 	}
 }
