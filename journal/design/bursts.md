@@ -51,20 +51,31 @@ Shards, routers, backups, audits and merges all rely on one sequence of slot map
 | **Prepare concurrently, and take effect in order** | Chosen. The state machine and every format but the topology are unchanged |
 
 The order is that of the children's IDs. A leader logs its split once its own shard has the previous map, which only the previous split can have produced, so the topology group is not on that path. In a quiet cluster, two splits took effect 5 ms apart.
-What changes is that the topology can be several splits behind. The status, from which backups take their shards, includes every split up to the last one whose child is reported. The controller records them only up to the first child that is not.
+What changes is that the topology can be several splits behind. The controller, and the status from which backups take their shards, apply every split up to the last one whose child is reported. [The first version did not](../bugs/splits-behind-a-stalled-one.md).
 A controller of cluster version 6 would take them in the wrong order, so all of this needs version 7.
 
-1,000 new simulator seeds had 1,185 splits, of which 347 were planned together with another. One seed failed without any split, in the simulator's own test for injected errors.
+1,300 new simulator seeds had 1,502 splits, of which 436 were planned together with another. One seed failed without any split, in the simulator's own test for injected errors.
 
 ## The checkpoints of a saturated shard
 
 A split under load took 13 to 18 s. A checkpoint wrote one step of about 1 ms between two entries of 15 ms, so each of the three took 4 s, and left as many changes as it wrote. Those before a split now get as much time as each entry took,
 and the first is not paced. With one saturated shard on a busy machine, the time from the decision to the split fell from 13.8 to 1.4 s, and the parent's pause from 407 to 98 ms, in one run each.
-ALTERNATING
+Three alternating pairs then isolated that share, with `peak --stored-scale 0 --scale 0.1 --shards 1 --rate 125000` on 10 cores of a busy machine:
+
+| | From the decision to the split, s | The parent's pause, ms |
+|---|---|---|
+| Without it | 4.3, 13.6, 12.3 | 320, 303, 342 |
+| With it | 1.8, 1.5, 2.0 | 124, 89, 108 |
+
 ## Moves
 
 A node with a split in progress neither gives nor takes a shard for the balance. A copy that evens the counts now needs a target with half its cores idle, counting the kernel and steal, over the last half second too. The two copies above had a
 target below half by its own use. These two rules were tested only in the planner's tests. [Verdicts on slow nodes](../bugs/busy-nodes-were-avoided.md) were the other harmful move.
+
+## The result
+
+With all of this, and other changes to overloads, the twelve machines committed 592,000 of 600,000 actions/s and answered every call, in one run on hosts with much steal. **The target of no call over 2 s is missed**: the p99 of
+the first 8 s was 3 to 10 s, then 0.3 to 1 s, and the longest call took 40 s in retries. One raw round trip had a p99 of 65 ms.
 
 ## What stands in the way
 
@@ -72,5 +83,5 @@ target below half by its own use. These two rules were tested only in the planne
   It then counts as silent, so the next drain is abandoned and repeated a second later. Draining all parents at once should end both. It needs a rule in the state machine and a barrier after the preparation, and would lengthen the pause of a quiet cluster. It was not built.
 - **A new shard starts with nothing in memory.** Its first entries took over 100 µs a call in place of 10, for about 150 ms in one trace. Shards with hot books were not measured again.
 - At 12,500 actions/s a shard, the slots of a split were unserved for 57 ms after a drain of 12 ms. The longest calls of those seconds took 155 and 97 ms, against 53 to 122 in the others, on a busy machine. So 100 ms is met only without an overload.
-- A shard without a majority holds up the splits after it, and their parents are not moved for a drain meanwhile.
+- A shard without a majority holds up the splits after it, and a change of the replica count waits for those.
 - An upgraded large cluster splits at once. Both halves keep the local history, as hard links, so a later copy of both to another node needs it twice, and their rows are rewritten by compactions. No split checks the free space.
