@@ -82,6 +82,7 @@ func TestColdPressureSlowsOnlyItsSource(t *testing.T) {
 		// The first half is queued before the pressure.
 		if index == classLimits[routing.ClassInteractive].entryCount {
 			c.setColdPressure(coldPressurePercent + 1)
+			c.environment.RunFor(tickInterval)
 		}
 		flood = append(flood, c.submitAs(1, routing.ClassInteractive, c.newPayout(0, 0)))
 	}
