@@ -95,8 +95,6 @@ type checkpointState struct {
 	deferredCalls []func()
 	// batchFraction is the size of the last checkpoint's batch relative to the memory of its rows.
 	batchFraction float64
-	// leasedEvictionCount is that of the shard at the end of the last checkpoint.
-	leasedEvictionCount uint64
 }
 
 // activeCheckpoint is a checkpoint in progress. The rows are written in short steps between log
@@ -246,9 +244,6 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	_, _, checkpointBytes := s.shard.GetMemoryUsage()
 	s.checkpoints.batchFraction = min(1, float64(active.batchBytes)/float64(checkpointBytes+minColdLimitBytes))
 	s.shard.EndCheckpoint()
-	evictionCount := s.shard.CountLeasedEvictions()
-	s.store.SetReloading(evictionCount > s.checkpoints.leasedEvictionCount)
-	s.checkpoints.leasedEvictionCount = evictionCount
 	s.memoryLimitBytes = s.options.MemoryLimitBytes()
 	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil
 	if len(active.queries) > 0 {

@@ -16,12 +16,11 @@ type reader struct {
 	// isRecovering is true from Open until the first commit. Most reads then load online players, whose rows are in
 	// every recent checkpoint. An iterator would read a block of each.
 	isRecovering atomic.Bool
-	isReloading  atomic.Bool
 }
 
 // Get implements rows.Reader.
 func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
-	if r.isRecovering.Load() || r.isReloading.Load() {
+	if r.isRecovering.Load() {
 		return r.getFromNewestTable(key, buffer)
 	}
 	iterator, err := r.iterators.acquire(r.source)
@@ -35,9 +34,6 @@ func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
 	r.checkError(errors.Join(err, r.iterators.release(iterator)))
 	return buffer, found
 }
-
-// SetReloading says whether most reads are again of online players, as after Open, because those do not fit in memory.
-func (s *Store) SetReloading(isReloading bool) { s.isReloading.Store(isReloading) }
 
 // getFromNewestTable is a Get that stops at the first table with key.
 func (r *reader) getFromNewestTable(key, buffer []byte) ([]byte, bool) {
