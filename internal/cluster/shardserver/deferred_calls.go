@@ -20,7 +20,7 @@ const (
 
 // The lanes of deferredCalls.
 const (
-	// wideLane has interactive calls with a WideLegCount, which also wait for the window.
+	// wideLane has the interactive calls that are wide, and interactiveLane the other actions.
 	wideLane = iota
 	interactiveLane
 	bulkLane
@@ -33,7 +33,7 @@ var (
 )
 
 // deferredCalls holds admitted calls ahead of the proposer's queues, so that the work that loads or pins offline state is slowed at
-// its source while online players pass. A call waits for a memoryPressure to end, or for the wideWindow. The proposer's mutex
+// its source while online players pass. A call waits for a memoryPressure to end, or for the accountWindows. The proposer's mutex
 // protects all fields but pressure.
 type deferredCalls struct {
 	// pressure is a memoryPressure, which the apply queue sets.
@@ -41,7 +41,7 @@ type deferredCalls struct {
 	lanes    [laneCount]deferralLane
 	// appliedPressure is the pressure when the queues were last searched for calls to defer.
 	appliedPressure memoryPressure
-	window          wideWindow
+	windows         accountWindows
 }
 
 type deferralLane struct {
@@ -55,8 +55,8 @@ func (d *deferredCalls) getPressure() memoryPressure { return memoryPressure(d.p
 
 // getCredentialLoad returns the unanswered work of the credential of call, which includes call.
 func (p *proposer) getCredentialLoad(call *routing.Call) int {
-	if call.WideLegCount != 0 {
-		return p.deferred.window.legs.GetCredentialAmount(call.Caller.GetCredentialOwner())
+	if isWideCall(call) {
+		return p.deferred.windows.wideLegs.GetCredentialAmount(call.Caller.GetCredentialOwner())
 	}
 	return p.usage.slots[call.Class][call.SlotPool].GetCredentialAmount(call.Caller.GetCredentialOwner())
 }
@@ -64,13 +64,13 @@ func (p *proposer) getCredentialLoad(call *routing.Call) int {
 // selectLane returns the lane in which call may have to wait, or laneCount.
 func (p *proposer) selectLane(call *routing.Call, header command.Header) int {
 	switch {
-	case call.WideLegCount != 0 && p.getCredentialLoad(call) > int(call.WideLegCount):
+	case isWideCall(call) && p.getCredentialLoad(call) > int(call.WindowLegCount):
 		return wideLane
 	case header.SessionLocation != 0:
 		return laneCount
 	case call.Class == routing.ClassBulk:
 		return bulkLane
-	case call.WideLegCount != 0:
+	case isWideCall(call):
 		// The only wide call of a credential does not wait for the window.
 		if header.Type.IsAction() && p.deferred.getPressure() >= pressureCold {
 			return wideLane
@@ -84,10 +84,10 @@ func (p *proposer) selectLane(call *routing.Call, header command.Header) int {
 // deferCall adds an admitted call to a lane if it must wait, and reports whether it did. The call then counts as queued.
 func (p *proposer) deferCall(call *routing.Call, header command.Header, now time.Duration) bool {
 	d := &p.deferred
-	d.window.addCall(call, header)
+	d.windows.addCall(call, header)
 	index := p.selectLane(call, header)
-	if index == laneCount || len(d.lanes[index].calls) == 0 && d.getPressure() < lanePressures[index] && d.window.admitsCall(call) {
-		d.window.startCall(call)
+	if index == laneCount || len(d.lanes[index].calls) == 0 && d.getPressure() < lanePressures[index] && d.windows.admitsCall(call) {
+		d.windows.startCall(call)
 		return false
 	}
 	// A credential with little work passes those with more.
@@ -119,7 +119,7 @@ func (p *proposer) withdrawQueuedCalls(class routing.Class, pressure memoryPress
 		if index == laneCount || pressure < lanePressures[index] {
 			return false
 		}
-		p.deferred.window.stopCall(&call)
+		p.deferred.windows.stopCall(&call)
 		withdrawn[index] = append(withdrawn[index], call)
 		return true
 	})
@@ -130,7 +130,7 @@ func (p *proposer) withdrawQueuedCalls(class routing.Class, pressure memoryPress
 
 func (p *proposer) canReleaseLane(index int) bool {
 	d := &p.deferred
-	if len(d.lanes[index].calls) == 0 || !d.window.admitsCall(&d.lanes[index].calls[0]) {
+	if len(d.lanes[index].calls) == 0 || !d.windows.admitsCall(&d.lanes[index].calls[0]) {
 		return false
 	}
 	pressure := d.getPressure()
@@ -175,9 +175,9 @@ func (p *proposer) releaseBatch(index int) {
 		}
 	}
 	count, finalBytes := 0, lane.sizeBytes-max(batchBytes, shareBytes/minBatchDivisor)
-	for ; count < len(lane.calls) && lane.sizeBytes > finalBytes && d.window.admitsCall(&lane.calls[count]); count++ {
+	for ; count < len(lane.calls) && lane.sizeBytes > finalBytes && d.windows.admitsCall(&lane.calls[count]); count++ {
 		lane.sizeBytes -= len(lane.calls[count].Payload)
-		d.window.startCall(&lane.calls[count])
+		d.windows.startCall(&lane.calls[count])
 	}
 	p.queued[class] = append(p.queued[class], lane.calls[:count]...)
 	lane.calls, lane.releaseTime = slices.Delete(lane.calls, 0, count), p.server.options.Runtime.MonotonicTime()

@@ -102,8 +102,8 @@ func TestDeferredCallsEndWithThePressureOrTheLeadership(t *testing.T) {
 	s := c.groups[1].server
 	c.setColdPressure(coldPressurePercent + 1)
 	call := c.submitAs(1, routing.ClassInteractive, c.newPayout(0, 100))
-	if s.SetLeadership(0); c.waitForReply(call, tickInterval).status != routing.StatusNotLeader || s.proposer.deferred.window.legs.GetTotalAmount() != 0 {
-		t.Fatalf("status %d and window %+v after the leadership, expected StatusNotLeader and no leg", call.status, s.proposer.deferred.window)
+	if s.SetLeadership(0); c.waitForReply(call, tickInterval).status != routing.StatusNotLeader || s.proposer.deferred.windows.wideLegs.GetTotalAmount() != 0 {
+		t.Fatalf("status %d and window %+v after the leadership, expected StatusNotLeader and no leg", call.status, s.proposer.deferred.windows)
 	}
 	s.SetLeadership(2)
 	call = c.submitAs(1, routing.ClassBulk, c.newPayout(0, 0))
@@ -174,4 +174,35 @@ func TestWideCallThatAwaitsAStalledShardLeavesTheirWindow(t *testing.T) {
 	if stalled.isDone {
 		t.Fatalf("the call for the stalled shard has status %d, expected it to wait", stalled.status)
 	}
+}
+
+func TestBurstOfNarrowActionsOnLargeAccountsStaysNearTheMemoryLimit(t *testing.T) {
+	const accountCount, itemCount, attributeBytes = 600, 100, 1000
+	c := newTestClusterWithShardCount(t, 1)
+	s, accounts := c.groups[1].server, make([]uint64, accountCount)
+	s.options.MemoryLimitBytes, s.memoryLimitBytes = func() int64 { return 2 * windowLoadBytes }, 2*windowLoadBytes
+	for index := range accounts {
+		accounts[index] = c.newAccount(s.shard.Slots())
+		c.execute(c.newAction(accounts[index], &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: &meridianv1.ItemColumns{
+			Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount),
+			AttributeLengths: slices.Repeat([]uint32{attributeBytes}, itemCount), Attributes: make([]byte, itemCount*attributeBytes),
+		}}}}))
+	}
+	c.groups[1].RequestCheckpoint()
+	c.environment.RunFor(time.Second)
+	c.groups[1].onCommit = func(uint64, []byte) {
+		if _, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage(); dirtyBytes+checkpointBytes > s.memoryLimitBytes*5/4 {
+			t.Fatalf("%d bytes are pinned, expected about %d at most", dirtyBytes+checkpointBytes, s.memoryLimitBytes)
+		}
+	}
+	var calls []*testCall
+	for _, account := range accounts {
+		request := c.newMint(account, account)
+		request.GetAction().GetTransaction().Operations[0].Body = &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1}}
+		calls = append(calls, c.start(request))
+	}
+	if queuedCount := len(s.proposer.queued[routing.ClassInteractive]); queuedCount > windowLoadBytes/priorAccountBytes {
+		t.Errorf("%d calls started at once, expected at most %d", queuedCount, windowLoadBytes/priorAccountBytes)
+	}
+	c.requireCommits(calls...)
 }

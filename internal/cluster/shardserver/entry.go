@@ -168,6 +168,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.collectNotifications()
 	s.finishEntryDigest()
 	if s.leadership != 0 {
+		s.proposer.sampleAccountLoads(s.shard.CountAccountLoads())
 		s.traceExecution(index, data, startTime)
 		s.transmitter.Flush()
 		s.runReadyQueries()

@@ -9,14 +9,14 @@ func TestStalledCommitsHoldBackOnlyAShardThatExecutesSlowly(t *testing.T) {
 	const roundCount, callsPerRound = 30, 100
 	for targetBytes, expectedCount := range map[int]int{16 << 20: roundCount * callsPerRound, 1: 600} {
 		c := newTestClusterWithShardCount(t, 1)
-		group, slots := c.groups[c.slotMap.Ranges[0].Shard], c.slotMap.Ranges[0].Slots
+		group, newPlayerAction := c.groups[c.slotMap.Ranges[0].Shard], c.logInPlayer()
 		c.environment.RunFor(10 * time.Millisecond)
 		group.hasMajority = false
-		proposer, account := group.server.proposer, c.newAccount(slots)
+		proposer := group.server.proposer
 		proposer.sizer.entryBytes.Store(int64(targetBytes))
 		for range roundCount {
 			for range callsPerRound {
-				c.start(c.newMint(account, account))
+				c.start(newPlayerAction())
 			}
 			c.environment.RunFor(10 * time.Millisecond)
 		}

@@ -153,7 +153,7 @@ func (s *Server) submitCalls(calls []routing.Call) {
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header, hasBeenLookedUp := command.PeekHeader(call.Payload), call.SlotPool == lookupSlots
-	call.SlotPool, call.WideLegCount = selectSlotPool(header.Type, call.Sink), 0
+	call.SlotPool, call.WindowLegCount = selectSlotPool(header.Type, call.Sink), 0
 	call.IdentifyLocation()
 	if !p.usage.hasCapacity(&call) || !p.passesBacklog(&call, header.IsUnlogged(), hasBeenLookedUp, now) {
 		return false
@@ -177,7 +177,7 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
 func (p *proposer) releaseCall(call *routing.Call) {
 	p.usage.addOutstandingCalls(call, -1)
-	p.deferred.window.removeCall(call)
+	p.deferred.windows.removeCall(call)
 }
 
 // answerCall replies to an admitted call from outside the apply queue.

@@ -74,7 +74,7 @@ func (b *replyBuffer) deliver(p *proposer) {
 	for index := range b.replies {
 		p.releaseCall(&b.replies[index].call)
 	}
-	if len(p.deferred.lanes[wideLane].calls) > 0 {
+	if len(p.deferred.lanes[wideLane].calls)+len(p.deferred.lanes[interactiveLane].calls) > 0 {
 		p.scheduleAndUnlock()
 	} else {
 		p.mutex.Unlock()

@@ -59,7 +59,7 @@ func (s *Server) runTick() {
 	}
 	s.logKnownRevocations()
 	s.limitMemory(0)
-	s.proposer.updateWideWindow(s.shard.CountWideLoads())
+	s.proposer.ageAccountWindows()
 	s.proposer.scheduleRound()
 	if s.shard.IsFrozen() {
 		s.runFrozenTick()

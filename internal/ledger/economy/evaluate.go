@@ -64,9 +64,7 @@ func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes 
 	loadedBytes := e.countLoadedBytes()
 	v.begin(c, plan)
 	err := v.checkGuards()
-	if loads := &e.residency.wideLoads; command.IsWide(len(c.Legs)) {
-		*loads = WideLoads{loads.AccountCount + int64(len(plan.legs)), loads.LoadedBytes + e.countLoadedBytes() - loadedBytes}
-	}
+	e.residency.loads.addCommand(c, len(plan.legs), e.countLoadedBytes()-loadedBytes)
 	if err == nil && e.rules != nil {
 		err = v.checkCatalog()
 	}

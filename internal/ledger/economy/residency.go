@@ -62,14 +62,27 @@ type residency struct {
 	largePages     largePageQueue
 	// See Usage for the meaning of these.
 	coldDirtyBytes, coldCheckpointBytes int64
-	wideLoads                           WideLoads
+	loads                               CommandLoads
 	// loadedBytes is the cost of all reads of accounts' rows.
 	loadedBytes int64
 }
 
-// WideLoads counts the local accounts of the commands that are command.IsWide, and the bytes that their evaluations have
-// read from storage. It differs between replicas.
-type WideLoads struct{ AccountCount, LoadedBytes int64 }
+// AccountLoads counts the local accounts of some commands, and the bytes that their evaluations have read from storage.
+// It differs between replicas.
+type AccountLoads struct{ AccountCount, LoadedBytes int64 }
+
+// CommandLoads has the AccountLoads of the commands that are command.IsWide, and of the other actions without a session but imports.
+type CommandLoads struct{ Wide, Narrow AccountLoads }
+
+func (l *CommandLoads) addCommand(c *command.Command, accountCount int, loadedBytes int64) {
+	loads := &l.Wide
+	if !command.IsWide(len(c.Legs)) {
+		if loads = &l.Narrow; c.Session.Location != 0 || !c.Type.IsAction() || c.Type == command.TypeImport {
+			return
+		}
+	}
+	*loads = AccountLoads{loads.AccountCount + int64(accountCount), loads.LoadedBytes + loadedBytes}
+}
 
 type accountQueue []slab.Address
 
@@ -188,8 +201,8 @@ func (e *Economy) countLoadedBytes() int64 {
 	return e.residency.loadedBytes + e.pages.CountLoadedBytes()
 }
 
-// CountWideLoads returns the totals since Open.
-func (e *Economy) CountWideLoads() WideLoads { return e.residency.wideLoads }
+// CountAccountLoads returns the totals since Open.
+func (e *Economy) CountAccountLoads() CommandLoads { return e.residency.loads }
 
 // countColdChanges adds addedBytes, which the commit of plan has made dirty, to Usage.ColdDirtyBytes if it changed an account without a live lease.
 func (e *Economy) countColdChanges(plan *Plan, addedBytes int64) {

@@ -35,5 +35,5 @@ func (s *Shard) GetColdBytes() (dirtyBytes, checkpointBytes int64) {
 	return accounts.ColdDirtyBytes + books.ColdDirtyBytes, accounts.ColdCheckpointBytes + books.ColdCheckpointBytes
 }
 
-// CountWideLoads returns the totals since Open.
-func (s *Shard) CountWideLoads() economy.WideLoads { return s.economy.CountWideLoads() }
+// CountAccountLoads returns the totals since Open.
+func (s *Shard) CountAccountLoads() economy.CommandLoads { return s.economy.CountAccountLoads() }
