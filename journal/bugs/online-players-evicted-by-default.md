@@ -24,6 +24,6 @@ The last two runs shared the machine with a full test run, and in the first the 
 **Cost.** A node whose players do not fit exceeds an explicit limit by more: 1.26 and 1.55 times, instead of 1.14 and 1.31. Its slabs keep their peak size, and an overload fills its queues.
 
 **What stands in the way.** With 55% of the players resident, an action still costs twice the CPU. Reading rows is 22% of the profile, and the search for a clean account 6%.
-Reading only the newest table of a row, as after a restart, took the reads from 18.6% to 16.2% in another pair of profiles, and the throughput stayed within the noise. "Read the newest table first while online players are reloaded" has that, and the next commit removes it.
+Reading only the newest table of a row, as after a restart, took the reads from 18.6% to 16.2% in another pair of profiles, and the throughput stayed within the noise. It is in fdd57886, and removed in b923f5da.
 
 **Tests.** `TestOnlyLiveLeasesUseTheLeasedMemoryLimit`, `TestOnlinePlayersUseTheReserve` and `TestHeapGrowsToTheCeilingOnlyWithTheLiveHeap`.

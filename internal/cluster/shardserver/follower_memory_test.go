@@ -2,10 +2,12 @@ package shardserver
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestFollowerWithABacklogSavesItsOwnCheckpoints(t *testing.T) {
@@ -62,4 +64,27 @@ func TestFollowerWithABacklogSavesItsOwnCheckpoints(t *testing.T) {
 	if !bytes.Equal(s.shard.AppendState(nil), leader.shard.AppendState(nil)) || s.digests.chain != leader.digests.chain {
 		t.Fatalf("the follower has the digest %+v after a restart, expected the leader's state and %+v", s.digests.chain, leader.digests.chain)
 	}
+}
+
+func TestKnownIssueLeaderOutpacesAFollowerWithLessMemory(t *testing.T) {
+	c := newTestCluster(t)
+	group := c.groups[1]
+	options := group.server.options
+	options.MemoryLimitBytes = func() int64 { return minColdLimitBytes }
+	follower, _, err := Open(options, 1, "follower", EncodeGenesis(c.slotMap), &testGroup{queue: c.runtime.NewQueue("follower"), isSaving: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	group.follower = follower
+	for range 20 {
+		c.execute(c.newPayout(0, 250))
+	}
+	if pressure := follower.proposer.deferred.getPressure(); pressure < pressureCold {
+		t.Fatalf("the follower has pressure %d, expected one at which it pauses", pressure)
+	}
+	var violation error
+	if group.server.proposer.deferred.getPressure() == pressureNone {
+		violation = errors.New("the leader defers nothing while its follower must wait for checkpoints")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
