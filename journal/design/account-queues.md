@@ -25,3 +25,4 @@ Setting the busy payee aside, as for a silent shard, was not built: that account
 A settlement that itself conflicts with the flood's reservations does too.
 
 **Checks.** The simulator passed 300 new seeds, and 300 more in a build whose thresholds were 0 and 20 ms and 3 uses, in which it reached every statement of that file.
+The rates of `contended` and `hot-wallet` are [unchanged](../measurements/largest-requests.md#ordinary-loads).

@@ -61,6 +61,24 @@ The table has the longest wait of the mint or the renewal, for each run.
 The read of 1,000 items, which needs the budget itself, always succeeded. It waited at most 83 ms, except for 143 ms in one run beside `list_orders`.
 The flood pays: its `fill_or_kill` orders took 1.5 s instead of 0.7, and its reads of best prices 1.0 s instead of 0.3. Of the lease commands about 300 committed within their timeout, and the others got code 201.
 
+## Ordinary loads
+
+The budget and [the queue rules](../design/account-queues.md) together, against the commit before them. Runs alternate, and have `--stored-scale 0 --skip-verification` and 6 to 10 s. The figures are thousands of commits a second, and CPU in µs for each.
+No call ended with code 201. A separate run of `contended --scale 0.5` passed the checker, with 1.8 million calls.
+
+| Load | Before | After |
+|---|---|---|
+| `contended --scale 0.3 --rate 60000` | 81.7, 81.8, 81.6; CPU 60, 60, 55 | 81.8, 81.9, 81.6; CPU 58, 61, 58 |
+| `hot-wallet --rate 200000` | 200, 200, 200; CPU 29, 28, 29 | 200, 200, 196; CPU 26, 27, 31 |
+| `peak --scale 0.3 --rate 40000` | CPU 88, 80, 93 | CPU 84, 97, 90 |
+| `hot-book --rate 200000`, saturated, with a preview of every order | 197, 185, 184, 164, 171, 182, 169 | 131, 110, 159, 123, 169, 150, 130 |
+| The same, without the preview of orders of up to 48 units (bdba1b63) | 144, 149, 146, 131 | 145, 172, 167, 164, 175 |
+| `hot-book --rate 400000` on 32 cores of another host, with every preview | 179, 339, 390 | 204, 264, 349 |
+| The same, without those previews | 316, 376, 371, 341 | 330, 375, 370, 321 |
+
+The first version thus seemed to slow a saturated book. Builds without the gateway's sink, or without the queue rules, were no faster. The preview was under 1% of the nodes' profiles, but runs on the book's one core.
+The evidence is weak: one binary gave 155 to 220 in three further runs on the shared machine, and the other host withheld CPU time in most runs.
+
 ## What is not bounded
 
 - One request is never divided. A read of an account's wallets, or of best prices over empty books, grows with that state: 13 ms for 100,000 wallets.
