@@ -24,7 +24,7 @@ Only the chosen ones were built.
 - **Checkpoints start at 30%,** because the batch can be as large again, and the next changes need room meanwhile. Before, an import stopped for the whole of each checkpoint.
 - **A call without a session is deferred, not refused.** It stays in the leader's count of queued bytes, so the existing rule for a standing queue refuses its credential first. Players' actions of 16 KiB or more are no longer held back with the imports.
 - **Wide calls have a window.** Without it, a burst is admitted before its first load. A call that waits for a stalled shard leaves the window, or it would delay calls that do not need that shard.
-- **The other actions without a session have a second window.** I first left them to the size of an entry. An independent tester (a model) then sent 4,000 mints of one item in 20 batches, which were all logged before the first had pinned anything: 690 to 950 MiB, and 371 MiB with the window.
+- **The other actions without a session have a second window.** I first left them to the size of an entry. An independent tester (a model) then sent 4,000 mints of one item in 20 batches, which were all logged before the first had pinned anything: 690 to 950 MiB, and 371 and 401 MiB with the window.
 - **The last level holds packets too.** A leader sees only its own node, so in a large cluster nothing else stops the coordinators on other nodes.
 - **A follower saves its own checkpoint.** The host's comes after all dispatched entries. A checkpoint ahead of the host's index already existed for splits and backups.
 - **Go's memory limit is a sixth above the heap goal.** The goal follows the live heap only every 100 ms, and a jump in between was multiplied by up to five. A limit below 512 MiB also leaves 64 MiB for the program's code.
@@ -43,7 +43,7 @@ Those runs had their files in memory unless marked *disk*. Each figure is one ru
 | One order in each of 300,000 books | 838, 62 | 302, 299, 297 | 61, 57 |
 | A read of each after a restart | | 282, 278 | Not measured |
 
-The first build had neither the 64 MiB nor a strict window, and ran on disk: 316 MiB and 106 ms for the deposits, 378 MiB and 368 ms for the items, and 308 MiB and 199 ms for the books. The parts of that commit were not measured separately.
+A last run of the four scripts, at e16c57cc, peaked at 292, 289, 305 and 270 MiB. The first build had neither the 64 MiB nor a strict window, and ran on disk: 316 MiB and 106 ms for the deposits, 378 MiB and 368 ms for the items, and 308 MiB and 199 ms for the books. The parts of that commit were not measured separately.
 The deposits took 1.1 to 1.2 s instead of 1.4 s. **New items took 7 to 8 s instead of 2.4 s**, since their 1.8 GB are now written meanwhile.
 
 | A follower that is stopped during the load, and then resumed | Without its own checkpoints | With them |
