@@ -50,6 +50,8 @@ type Host struct {
 	// downloads holds the snapshots that are arriving, by transfer ID. It belongs to fileQueue.
 	downloads           map[uint64]*download
 	queuedSnapshotBytes atomic.Int64
+	// hasCheckpointSpace is the opposite of disk.isExhausted for the apply queues, and false until the first measurement.
+	hasCheckpointSpace atomic.Bool
 
 	// The remaining fields belong to the loop.
 

@@ -162,6 +162,7 @@ func (h *Host) pollDiskSpace() {
 				h.logger.Warn("disk space changed", "accepts_entries", !isFull, "available_bytes", usage.AvailBytes)
 			}
 			h.disk = diskSpace{isFull: isFull, isExhausted: isFull && usage.AvailBytes < reserveBytes/2, availableBytes: usage.AvailBytes}
+			h.hasCheckpointSpace.Store(!h.disk.isExhausted)
 		})
 	})
 }

@@ -3,8 +3,9 @@ package replica
 // Pauser is a Machine that can stop its input. A follower's backlog is otherwise applied before any SaveCheckpoint, however
 // much memory its changes take.
 type Pauser interface {
-	// PauseAfterEntry follows each Apply. If it returns true, the host calls no method but Close until the machine has called
-	// resume, in a later task of the apply queue. That must not depend on further entries.
+	// PauseAfterEntry follows each Apply while the disk has space for a checkpoint, which the machine may then start. If it
+	// returns true, the host calls no method but Close until the machine has called resume, in a later task of the apply queue.
+	// That must not depend on further entries.
 	PauseAfterEntry(resume func()) bool
 }
 
@@ -28,7 +29,7 @@ func (a *applier) postInOrder(task func()) {
 
 // pauseBatch reports whether the machine pauses after the first appliedCount entries of batch, whose rest then comes first.
 func (a *applier) pauseBatch(batch *applyBatch, appliedCount int) bool {
-	if pauser, isPauser := a.machine.(Pauser); !isPauser || !pauser.PauseAfterEntry(a.resume) {
+	if pauser, isPauser := a.machine.(Pauser); !isPauser || !a.group.host.hasCheckpointSpace.Load() || !pauser.PauseAfterEntry(a.resume) {
 		return false
 	}
 	batch.entries, batch.locations = batch.entries[appliedCount:], nil

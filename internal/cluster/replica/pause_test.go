@@ -55,3 +55,17 @@ func TestPausedMachineGetsItsBacklogInOrderAfterEachResume(t *testing.T) {
 	c.startNodes(follower)
 	c.waitUntilReplicated(c.nodes...)
 }
+
+func TestMachineOnAnExhaustedDiskGetsNoChanceToSaveItsOwnCheckpoint(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(5)
+	c.waitUntilReplicated(c.nodes...)
+	full, pauser := c.nodes[0], &testPauser{}
+	c.cutPower(full)
+	full.pauser, c.tuning.MinFreeDiskBytes = pauser, 1<<62
+	c.startNodes(full)
+	c.waitUntil("the replay has applied a value", func() bool { return full.machines[testGroup] != nil && len(full.machines[testGroup].getValues()) > 0 })
+	if pauser.resume != nil {
+		t.Fatal("the host called PauseAfterEntry during the replay, although it has no space for a checkpoint")
+	}
+}
