@@ -16,3 +16,10 @@ Cancelling the waiting splits was rejected: a leader may log one at any time.
 **Tests.** `TestConcurrentSplitsTakeEffectAndAreRecordedInTheOrderOfTheirChildren` had asserted the wrong rule, and now asserts this one. `TestSplitWithoutALeaderAdmitsNoOtherAndBlocksNoDrain` and
 `TestWaitingSplitIsProposedAgainOrWithdrawnWhenItsVotersChange` are new. Two of the tester's three scripts recognized their timing by the hanging split command, which is the bug. Copies that recognize it by the first child's missing leader pass,
 and the one that was also run before the fix fails there.
+
+## A stalled split that has a leader
+
+A second independent tester (a model) blocked the drain again, in 3 of 3 runs. The first split's shard had a leader, but could not decide a payment with a shard that was down.
+The fix had named one cause of a stall. Now a split also counts as stalled once it has been the first in the order for 20 s, whatever the cause.
+Letting every waiting split move was not chosen, since replicas would then move in most ordinary series of splits during a drain.
+`TestSplitThatCannotDrainItsTransactionsBlocksNoDrainOfANode` fails without this, and the tester's script passes. No tester has tried this change.

@@ -11,3 +11,5 @@ Twelve ledger machines of 8 cores are the target's size. Eight more run the bots
 
 3. Does a cluster with default settings split ahead during the import, and then survive the step?
 4. How does it take the market crash on the full world, which no release has run, and a power loss of all machines?
+
+**The question of the last visit:** how do the code before and after this work compare on the same machines, and does the audit pass on a full world that was split ahead?

@@ -87,7 +87,7 @@ type Group struct {
 	// IsInPlace says that its voters are exactly Replicas, and that all have caught up.
 	IsInPlace   bool
 	IsSplitting bool
-	// AwaitsStalledSplit says that its split follows that of a shard without a leader, and so may wait for long.
+	// AwaitsStalledSplit says that its split follows one that has no leader or is overdue, and so may wait for long.
 	AwaitsStalledSplit bool
 	// IsDamaged says that its leader can send no snapshot.
 	IsDamaged bool

@@ -37,6 +37,9 @@ type loadTracker struct {
 	tickInterval                                           time.Duration
 	// unsettledCount is the number of further plans without a change before the cluster is settled.
 	settledCount, unsettledCount float64
+	// The split that creates the shard firstChild has been the first in the order for firstSplitTickCount ticks.
+	firstChild          uint32
+	firstSplitTickCount float64
 }
 
 type shardLoad struct {
@@ -72,6 +75,11 @@ func (t *loadTracker) recordReports(state State, observer *observer, leaders map
 		return
 	}
 	t.tick, t.unsettledCount = observer.tick, max(0, t.unsettledCount-1)
+	if parents := state.listSplittingShards(); len(parents) > 0 {
+		if t.firstSplitTickCount++; t.firstChild != parents[0].Child.Id {
+			t.firstChild, t.firstSplitTickCount = parents[0].Child.Id, 0
+		}
+	}
 	for _, node := range state.Nodes {
 		usage := observer.getReport(node.Id).GetUsage()
 		if usage.GetCoreCount() == 0 {

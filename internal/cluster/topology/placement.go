@@ -112,6 +112,10 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 		}
 	}
 	stalled := p.findStalledSplit(p.leaders)
+	// A parent with a leader stalls too while it cannot decide a transaction with a shard that is down.
+	if first := p.findPlannedParent(p.loads.firstChild); first != nil && p.loads.firstSplitTickCount >= p.loads.settledCount {
+		stalled = first
+	}
 	for index, group := range groups {
 		cluster.Groups[index] = p.describeGroup(group)
 		cluster.Groups[index].AwaitsStalledSplit = stalled != nil && group.Child.GetId() > stalled.Child.Id

@@ -133,3 +133,23 @@ func TestWaitingSplitIsProposedAgainOrWithdrawnWhenItsVotersChange(t *testing.T)
 		t.Fatalf("the proposals have %v bytes of voters, expected 16, 0 and 24", lengths)
 	}
 }
+
+func TestSplitThatCannotDrainItsTransactionsBlocksNoDrainOfANode(t *testing.T) {
+	p := newTestPlanner(t, 7, 3, 3, 3)
+	p.plan()
+	p.advance()
+	for _, id := range []uint32{1, 2} {
+		if _, err := p.startSplit(id, p.FindGroup(id).LastSlot); err != nil {
+			t.Fatal(err)
+		}
+	}
+	drained := p.FindGroup(2).Placement[slices.IndexFunc(p.FindGroup(2).Placement, func(node uint32) bool { return p.sharesRack(node, []uint32{1}) })]
+	p.editNode(drained).State = meridianv1.NodeState_NODE_STATE_DRAINING
+	for range int(p.loads.settledCount) + 2 {
+		p.advance()
+		p.plan()
+	}
+	if p.FindGroup(1).Child == nil || slices.Contains(p.FindGroup(2).Placement, drained) {
+		t.Errorf("shard 1 has the child %v and shard 2 the placement %v, expected a waiting split and no node %d", p.FindGroup(1).Child, p.FindGroup(2).Placement, drained)
+	}
+}
