@@ -58,6 +58,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Transport and routing between nodes](design/transport.md)
 - [Many machines](design/scale.md)
 - [Topology: membership, placement and splits](design/topology.md)
+- [The waits that the ledger imposes on itself](design/self-imposed-waits.md)
 
 ### Speed on one machine
 
@@ -75,6 +76,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Followers that execute, or followers that apply the leader's changes](design/follower-deltas.md)
 - [Checkpoints, compactions and the collector under sustained load](design/background-work.md)
 - [Sharing one disk between the log and bulk writes](design/disk-sharing.md)
+- [The log on a disk that has run out of bandwidth](design/slow-disk.md)
 
 ### Overload and partial failures
 
@@ -98,6 +100,13 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Bounding results, not only requests](design/result-sizes.md)
 - [Messages above a gRPC client's limit](design/message-limit.md)
 - [Sessions after an outage](design/sessions.md)
+- [The queue of a flooded account](design/account-queues.md)
+- [Late retries, the backlog's share, and what a refusal proves](design/backlog-and-refusals.md)
+- [Surviving a burst with default settings](design/bursts.md)
+- [Cold memory](design/cold-memory.md)
+- [The order of a backlog at a leader, and after a split](design/saturated-leader.md)
+- [A latency that the load does not cause](design/sustained-rate.md)
+- [A budget of visited rows](design/work-budget.md)
 
 ### Replication and storage
 
@@ -192,6 +201,9 @@ Runs, profiles and checks, with the worse results too.
 - [Regression checks of the seventh release](measurements/regression-checks.md)
 - [The final check of the seventh release](measurements/final-check-of-the-seventh-release.md)
 - [Checks after the fixes of the bugs of 57a4dd7e](measurements/checks-after-the-bug-fixes.md)
+- [Why the syncs of all nodes stall together](measurements/disk-stalls.md)
+- [How long the largest requests hold a shard](measurements/largest-requests.md)
+- [Limits on twelve machines](measurements/limits-on-twelve-machines.md)
 
 ## Bugs
 
@@ -228,9 +240,10 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One shard without a leader stopped the backup of all](bugs/backup-with-leaderless-shard.md)
 - [A follower took no base once its configured nodes were gone](bugs/base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](bugs/blocked-payees.md)
-- [A flooded account delays its freeze (open)](bugs/busy-account-delays-freeze.md)
+- [A flooded account delayed its freeze](bugs/busy-account-delays-freeze.md)
 - [A busy consumer's feed kept its grown timeout](bugs/busy-consumer-kept-grown-timeout.md)
-- [One busy seller delays other makers' settlements (open)](bugs/busy-seller-delays-settlements.md)
+- [Half of the nodes were avoided as slow while the rest saturated](bugs/busy-nodes-were-avoided.md)
+- [One busy seller delayed other makers' settlements](bugs/busy-seller-delays-settlements.md)
 - [A cached test result hid a broken server](bugs/cached-process-tests.md)
 - [The frame of calls changed without a new protocol version](bugs/call-frame-without-a-version.md)
 - [A failed read blocked an account for a whole outage](bugs/cancellable-reads.md)
@@ -295,6 +308,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Expired credentials filled the table](bugs/credential-table-full.md)
 - [One credential took all of a leader's slots](bugs/credential-took-all-leader-slots.md)
 - [One credential took all session slots of a shard](bugs/credential-took-all-session-slots.md)
+- [Crossed dials kept two connections](bugs/crossed-dials-kept-two-connections.md)
 - [The cut of a first release's backup could be too high](bugs/cut-of-first-release-backup.md)
 - [A leader that was cut off gave code 202 after 2.3 s](bugs/cut-off-leader-answers-late.md)
 - [A rack that was cut off passed health checks](bugs/cut-off-rack-stays-healthy.md)
@@ -390,6 +404,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A timeout of its first write ended a continuous backup](bugs/first-write-of-a-continuous-backup.md)
 - [A truncated first upload ended a continuous backup](bugs/first-write-truncated-in-transit.md)
 - [A continuous backup joined two logs](bugs/follower-after-file-copy.md)
+- [A follower with much less memory than its leaders lags (open)](bugs/follower-with-less-memory-lags.md)
 - [Another cluster's cache replaced the topology](bugs/foreign-topology-cache.md)
 - [A join token that the cluster had forgotten admitted nodes](bugs/forgotten-join-token.md)
 - [A frame that was lost as a partition healed made a call wait 5 s](bugs/frames-lost-at-heal.md)
@@ -443,13 +458,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leadership kept returning to a slow disk](bugs/leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](bugs/leads.md)
 - [A learner's image keeps the second history](bugs/learner-image-keeps-second-history.md)
-- [One batch of lease commands stops a shard (open)](bugs/lease-commands-stall-shard.md)
+- [One batch of lease commands stopped a shard](bugs/lease-commands-stall-shard.md)
 - [Pages with one version showed a state that never existed](bugs/lease-version.md)
 - [The test of held frames no longer tested them](bugs/lineage-test-lost-its-property.md)
 - [A failed write of `lineages` silenced a node for ever](bugs/lineage-write-error.md)
 - [An object that was listed but unreadable stopped the backup and the restore](bugs/listed-but-unreadable-object.md)
 - [C++ and C# listings hid a checkout between two pages](bugs/listing-hid-checkout.md)
-- [A location without a readable object looks like an outage for ever (open)](bugs/location-without-a-readable-object.md)
+- [A location without a readable object looks like an outage for ever](bugs/location-without-a-readable-object.md)
 - [A locked-out credential counted as valid](bugs/locked-out-credential-counted.md)
 - [A logged repeat stopped a node without its archive](bugs/logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](bugs/logged-repeats-stall-a-shard.md)
@@ -482,15 +497,17 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An old disk after a promotion lost acknowledged actions](bugs/old-disk-after-promotion.md)
 - [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
 - [One start of the previous release destroyed upgraded replicas](bugs/old-release-destroyed-upgraded-replicas.md)
-- [One late renewal delays the expiry of other sessions (open)](bugs/one-late-renewal-delays-expiry.md)
+- [One late renewal delayed the expiry of other sessions](bugs/one-late-renewal-delays-expiry.md)
 - [One node's monotonic clock moved the time of all nodes](bugs/one-monotonic-clock-moved-all-nodes.md)
 - [Large reads failed behind a one-way firewall rule](bugs/one-way-firewall.md)
+- [The default memory limit evicted online players](bugs/online-players-evicted-by-default.md)
 - [The only intact replica could not catch up](bugs/only-intact-replica-lagged.md)
 - [Opening a replica needed the archive](bugs/open-needs-archive.md)
 - [An open without a usable archive stopped the node, or never ended](bugs/open-without-a-usable-archive.md)
 - [A rebooted original whose network was late stopped its copy](bugs/original-with-a-late-network.md)
 - [A move that waited for a lost shard held a healthy shard's move budget](bugs/outage-held-move-budget.md)
 - [A node was ready while its outgoing voter lacked most of its log](bugs/outgoing-voter-was-ready.md)
+- [A follower's own checkpoint used the reserve of a full disk](bugs/own-checkpoint-used-the-reserve.md)
 - [A page skipped the segments that were copied back](bugs/page-skipped-fetched-segments.md)
 - [A page of history skipped records during an outage of the archive](bugs/page-skipped-records-in-an-outage.md)
 - [A restart of the time servers accepted a step of the clocks](bugs/partial-restart-accepted-a-clock-step.md)
@@ -547,6 +564,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A response that began during the dial of another node was aborted](bugs/response-began-during-dial.md)
 - [A plain restart counted as a reboot](bugs/restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](bugs/restart-forgot-revocation.md)
+- [After a restart of all nodes, shards stalled for up to 10 s](bugs/restart-replayed-the-oldest-checkpoint.md)
 - [A restarted leader passed no reader to new nodes](bugs/restarted-leader-passed-no-reader.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](bugs/restore-and-expired-orders.md)
 - [One failed read of the archive ended a restore](bugs/restore-archive-retry.md)
@@ -615,12 +633,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Slow JSON readers hold their credential's response budget (open)](bugs/slow-readers-hold-response-budget.md)
 - [Large moves to a slow shard fail other moves](bugs/slow-shard-holds-move-queue.md)
 - [The SDK left a healthy node during a slow upload](bugs/slow-upload.md)
-- [Small books are hardly evicted (open)](bugs/small-books-exceed-memory-limit.md)
-- [Small deposits or reads take nodes far above the memory limit (open)](bugs/small-requests-exceed-memory-limit.md)
+- [Small books were hardly evicted](bugs/small-books-exceed-memory-limit.md)
+- [Small deposits or reads took nodes far above the memory limit](bugs/small-requests-exceed-memory-limit.md)
 - [Duplicate chunks kept a snapshot from finishing on a slow link](bugs/snapshot-on-a-slow-link.md)
 - [split retried a dead node](bugs/split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](bugs/split-records-page-size.md)
+- [The split of a saturated shard took 13 to 20 s](bugs/split-starved-under-load.md)
 - [`SplitShard` waited for ever if its child was merged first](bugs/split-waited-for-a-merged-child.md)
+- [Shards whose splits followed a stalled one were not repaired](bugs/splits-behind-a-stalled-one.md)
 - [A benchmark read the stages of only some nodes](bugs/stages-of-unlisted-nodes.md)
 - [An address that led to another cluster ended a session](bugs/stale-address-ends-session.md)
 - [Old clock samples counted as fresh](bugs/stale-clock-samples.md)
@@ -640,6 +660,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A peer ignored a superseded lineage if it knew the later one](bugs/superseded-lineage-not-recorded.md)
 - [A suspended node kept its share of a mint quota](bugs/suspended-node-kept-its-quota-share.md)
 - [A node whose disk had recovered got no replica](bugs/sync-latency-of-an-idle-node.md)
+- [The checkpoints after an import delayed the log for seconds](bugs/syncs-queued-ahead-of-the-log.md)
 - [Another cluster took a backup's location over during a partial outage](bugs/takeover-during-partial-outage.md)
 - [A ticket paid once in each letter case](bugs/ticket-letter-case.md)
 - [An earlier release's ticket paid again in its folded spelling](bugs/ticket-of-an-earlier-spelling.md)

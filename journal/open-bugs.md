@@ -12,25 +12,24 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | L36 | The first `backup --follow` at a path cannot tell that its share is unmounted | [Later starts are refused](bugs/backup-started-on-unmounted-share.md) | `FirstFollowerWritesToTheMountPoint` |
 | | A restore from a backup of 57a4dd7e issues a token for a credential that a rotation had locked out | [Such a backup does not say whether the rotation had finished](bugs/old-backup-revives-locked-out-credential.md). The restore warns | `OldBackupRevivesALockedOutCredential` |
 | O18 | A new catalog blocks the delivery of a courier, who loses the collateral, or of a job | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md). A fix for jobs in the SDKs [was undone](bugs/job-read-needed-the-catalog.md) | `CatalogBlocksTheDeliveryOfAContract` |
-| C7 | Small deposits and reads take nodes to 7 times the memory limit | [Not attempted](bugs/small-requests-exceed-memory-limit.md) | `SmallRequestsLoadAccountsBeyondTheMemoryLimit` |
-| C8 | Small books take nodes to 3.5 times the limit | [Not attempted](bugs/small-books-exceed-memory-limit.md) | `SmallBooksStayResidentBeyondTheMemoryLimit` |
-| H25 | One batch of lease commands stops a shard for up to a minute | [Not attempted](bugs/lease-commands-stall-shard.md) | `LeaseCommandsOfOneEntryVisitUnboundedItems` |
-| H30 | A busy seller delays other makers' settlements | [Not attempted](bugs/busy-seller-delays-settlements.md) | `BusySellerDelaysTheSettlementOfAnotherMaker` |
-| H31 | A flooded account holds off its freeze | [Not attempted](bugs/busy-account-delays-freeze.md) | `BusyAccountTimesOutItsFreeze` |
-| O21 | One late renewal makes dead sessions last 30 s | [Not attempted](bugs/one-late-renewal-delays-expiry.md) | `OneLateRenewalDelaysTheExpiryOfAnotherSession` |
+| | A follower with a much smaller memory limit than its leaders may not catch up under load | [New with the fix of C7](bugs/follower-with-less-memory-lags.md), without which it would take several times its limit | `LeaderOutpacesAFollowerWithLessMemory` |
+| K68, K76 | In a lasting overload the clients of the slowest nodes bear the whole deficit | [Three attempts failed](design/backlog-and-refusals.md#what-stands-in-the-way) | `SlowerGatewayBearsAWholeDeficit` |
 
 ## What remains of fixed bugs
 
 | ID | Remainder | Record |
 |---|---|---|
 | L18 | Requests that an earlier release executed twice stay so | [Index repair](design/index-repair.md) |
-| L26 to L34 | What an earlier release has burned without a refund is listed for an operator, and not restored under the same flags. If it charged back a part of a mint that is now deferred, a later refund to that wallet is lower by up to the rest. No test | [Completed corrections](bugs/correction-deferral-undid-a-correction.md) |
+| L26 to L34 | What an earlier release has burned without a refund is listed for an operator, and not restored under the same flags. If it charged back a part of a mint that is now deferred, a later refund to that wallet is lower by up to the rest: `PartialLegacyChargebackLowersALaterRefund` | [Completed corrections](bugs/correction-deferral-undid-a-correction.md) |
 | L23 | A replica that had lost a segment before the upgrade only warns, until it starts with `--archive` | [Lost segment](bugs/lost-segment-after-leaving-the-archive.md) |
 | W33 | A node of 1093685 ignores `credential_id` for a caller without an SDK. That binary cannot change | [Ignored filter](bugs/credential-filter-was-ignored.md) |
 | H26 | A node of 57a4dd7e still cannot receive over 64 MiB of credentials | [Large credentials](bugs/large-credentials-in-one-frame.md) |
 | H38, O20 | A seed of 57a4dd7e that has missed a rotation's finish still strands nodes at new addresses, and can let a copy evict its original | [Seed](bugs/seed-missed-finish.md), [copy](bugs/copy-missed-large-update.md) |
 | L35 | A gap still opens if a store omits the last increment from a listing, and answers two reads of it with 404 | [False 404](bugs/false-404-opened-a-gap.md) |
 | | If most of a shard's nodes cannot write their topology cache and all nodes crash in a merge, its accounts wait for the topology group | [Unwritable cache](bugs/unwritable-cache-hung-a-merge.md) |
+| C7, C8 | A burst of item mints into large offline accounts, or a follower that catches up on small books, reaches 1.4 to 1.6 times a limit of 256 MiB. No test | [Cold memory](design/cold-memory.md) |
+| | A disk that another file fills during a follower's backlog can still lose its reserve. No test | [Own checkpoint](bugs/own-checkpoint-used-the-reserve.md) |
+| | A change of the replica count waits behind a stalled split, and the status does not say so. No split checks the free disk space. No test | [Stalled split](bugs/splits-behind-a-stalled-one.md) |
 | H27 | Below 64 MiB of free space, an operator must still free some | [Full disks](bugs/full-disks-kept-archived-history.md) |
 | O29 | `status` names nodes that advertise one address, but their backups fail until the flags are corrected. No test | [Shared address](bugs/shared-advertised-address.md) |
 
@@ -79,7 +78,18 @@ K1, K28, K87, K88 and K89 are fixed. K17 and K30 to K31 are narrower. The others
 
 ### Memory, waits and unexplained failures
 
-K49 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md) has those that users meet, with their tests. The failures that were never explained are in [lost failures](bugs/lost-failures.md) and [leads](bugs/leads.md).
+| ID | State |
+|---|---|
+| K49 | Moves of 20 MB reach 1.28 times the limit, and feeds 1.23 |
+| K50 | [Fixed for the default limit](bugs/online-players-evicted-by-default.md), which was checked only with a lowered default. An explicit limit far below the players' need still collapses |
+| K71 | Merely busy nodes [are no longer avoided](bugs/busy-nodes-were-avoided.md). Its other two parts are unchanged |
+| K78 | A saturated shard [splits in 2 s](design/bursts.md), but its drain takes 150 to 1,100 ms. A cluster that is too small to split ahead leaves calls unanswered in a burst |
+| K92 | A cause with its symptom [is fixed](design/account-queues.md). The original run was not repeated |
+| K93, K97 | Reproduced only with too few cores, and not with enough: [`aged`](measurements/cost-by-age.md), whose shards were not old, and [`site-loss`](design/sites.md) |
+| K94 | [An upgrade under load](measurements/readiness-after-a-restart.md) had nodes ready in 5 to 11 s, and `finalize-upgrade` took 0.5 s |
+| K98 | The virtual disk [throttles by itself](measurements/disk-stalls.md). The pauses of a join and a merge were not examined |
+
+The others of K51 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md) has those that users meet, with their tests. The failures that were never explained are in [lost failures](bugs/lost-failures.md) and [leads](bugs/leads.md).
 
 ## Leads that nobody has followed
 
@@ -96,4 +106,8 @@ K49 to K86 and K90 to K103 are unchanged. [Known issues](../docs/known-issues.md
 - A node of 57a4dd7e had copied an index back without a checkpoint. Upgraded without `--archive`, it refused new random request IDs and asked for that flag. Seen once.
 - A correction defers an exchange whose acceptor also pays a tax, although the documents call it a sale. In one random history a ticket stayed refused after another was applied. Seen once each.
 - Not tried: a power loss with the store's deferred syncs, and two results of one request ID across a merge.
+- In a step to 600,000/s on twelve machines, a few calls of every second waited until the load ended, for up to 40 s, while the p99 was below 1 s. See [the runs](measurements/limits-on-twelve-machines.md).
+- In a first run at 240,000/s on a new guest, the followers seemed to fall behind for 4 s and then took all CPU for 15 s. Seen once.
+- Under a flood from its own credential, `list_orders` took 35 s. Seen once.
+- No tester has seen the transfer from a replaying leader happen, or tried a power loss during a follower's own checkpoint. The simulator's clients never exceed the work budget.
 - Of the simulator: it does not check the sites' rule, which only the topology's own simulation does.
