@@ -203,6 +203,7 @@ Runs, profiles and checks, with the worse results too.
 - [Checks after the fixes of the bugs of 57a4dd7e](measurements/checks-after-the-bug-fixes.md)
 - [Why the syncs of all nodes stall together](measurements/disk-stalls.md)
 - [How long the largest requests hold a shard](measurements/largest-requests.md)
+- [Limits on one machine](measurements/limits-on-one-machine.md)
 - [Limits on twelve machines](measurements/limits-on-twelve-machines.md)
 
 ## Bugs
