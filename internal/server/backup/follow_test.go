@@ -288,13 +288,38 @@ func TestFollowerStartsANewChainAfterAGap(t *testing.T) {
 
 func TestRetentionDeletesOnlyOldObjects(t *testing.T) { checkRetention(t, t.TempDir()) }
 
+// checkUnusedPartsAreDeleted returns an error unless some of parts are deleted, and the newest base lists all others. A file
+// that no compaction rewrites keeps its part in every later base. On success it sets parts to those that remain.
+func (c *testCluster) checkUnusedPartsAreDeleted(location string, parts *[]archive.Object) error {
+	store, err := archive.OpenStore(c.ctx, location)
+	requireNoError(c.t, err)
+	bases := c.listObjects(location, "bases")
+	var manifest bytes.Buffer
+	if err := store.ReadObject(bases[len(bases)-1].Name, 0, bases[len(bases)-1].SizeBytes, &manifest); err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(c.listObjects(location, "base-parts"), func(part archive.Object) bool { return !slices.Contains(*parts, part) })
+	if len(remaining) == len(*parts) && len(remaining) > 0 {
+		return fmt.Errorf("all %d parts exist", len(remaining))
+	}
+	for _, part := range remaining {
+		if !bytes.Contains(manifest.Bytes(), []byte(part.Name)) {
+			return fmt.Errorf("%s exists, although the newest base does not list it", part.Name)
+		}
+	}
+	c.t.Logf("the newest base still lists %d of %d earlier parts", len(remaining), len(*parts))
+	*parts = remaining
+	return nil
+}
+
 func checkRetention(t *testing.T, location string) {
 	const retention = 3 * time.Second
 	old := startCluster(t, localcluster.Options{ShardCount: 2})
 	stopLoad := old.startLoad()
 	follower := old.startFollower(location, "--base-interval=2s", "--retain="+retention.String())
 	firstTime := old.waitUntilRestorable(location)
-	for _, directory := range []string{"bases", "increments", "base-parts"} {
+	firstParts := old.listObjects(location, "base-parts")
+	for _, directory := range []string{"bases", "increments"} {
 		first := old.listObjects(location, directory)[0]
 		old.waitUntil(func() error {
 			if slices.Contains(old.listObjects(location, directory), first) {
@@ -302,6 +327,10 @@ func checkRetention(t *testing.T, location string) {
 			}
 			return nil
 		})
+	}
+	// The second deletion is of a part that later bases have shared.
+	for range 2 {
+		old.waitUntil(func() error { return old.checkUnusedPartsAreDeleted(location, &firstParts) })
 	}
 	old.waitUntil(func() error {
 		if _, err := backup.FindRestorePoint(old.ctx, location, firstTime); err == nil || !strings.Contains(err.Error(), "the earliest time") {
