@@ -266,6 +266,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Manifests in cold storage stop the retention](bugs/cold-manifests-stop-retention.md)
 - [Three commands failed on a slow link or a restart](bugs/commands-on-a-slow-link.md)
 - [A refused conditional write discarded a base, or ended the follower](bugs/conditional-write-conflicts.md)
+- [Calls wait over 2 s beside a congested node (open)](bugs/congested-node-waits-longer.md)
 - [Consecutive large reads time out if every link is slow (open)](bugs/consecutive-large-transfers.md)
 - [The console said that a book had never had an order](bugs/console-book-without-order.md)
 - [The console failed on a closure, or showed a wrong time for it](bugs/console-closure-without-time.md)
@@ -587,6 +588,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A full location never freed itself](bugs/retention-at-a-full-location.md)
 - [The retention deleted bases that had been repaired](bugs/retention-deleted-repaired-bases.md)
 - [A failed write deleted the last intact base](bugs/retention-left-one-base.md)
+- [The retention test waited for a part that could stay in use](bugs/retention-test-awaited-a-shared-part.md)
 - [A leader with all its segments logged a retry that stopped its followers](bugs/retry-logged-by-a-leader-with-all-segments.md)
 - [A waiting `meridian merge` planned a cancelled merge again](bugs/retry-repeated-a-cancelled-merge.md)
 - [`credential revoke` returned before a node had the revocation](bugs/revocation-returned-early.md)

@@ -13,6 +13,8 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | | A restore from a backup of 57a4dd7e issues a token for a credential that a rotation had locked out | [Such a backup does not say whether the rotation had finished](bugs/old-backup-revives-locked-out-credential.md). The restore warns | `OldBackupRevivesALockedOutCredential` |
 | O18 | A new catalog blocks the delivery of a courier, who loses the collateral, or of a job | [Needs a rule of a new cluster version](bugs/catalog-stranded-contracts.md). A fix for jobs in the SDKs [was undone](bugs/job-read-needed-the-catalog.md) | `CatalogBlocksTheDeliveryOfAContract` |
 | | A follower with a much smaller memory limit than its leaders may not catch up under load | [New with the fix of C7](bugs/follower-with-less-memory-lags.md), without which it would take several times its limit | `LeaderOutpacesAFollowerWithLessMemory` |
+| H3 | Calls wait 2 to 3 s, instead of under 2, if a machine loses power while another's link is nearly full | [New since 98d9846c; not attempted](bugs/congested-node-waits-longer.md) | None |
+| | Three nodes that share four cores commit about 13% less than on 98d9846c | [Not attributed](measurements/limits-on-one-machine.md#three-times-the-capacity) | Only measured |
 | K68, K76 | In a lasting overload the clients of the slowest nodes bear the whole deficit | [Three attempts failed](design/backlog-and-refusals.md#what-stands-in-the-way) | `SlowerGatewayBearsAWholeDeficit` |
 
 ## What remains of fixed bugs

@@ -14,3 +14,36 @@ A 32-core AMD EPYC guest that ran nothing else, with `CGO_ENABLED=0` and default
 
 The earlier build had more steal in two of its runs, so its window of 2.7 s, which was admission and retries, proves little. In the pair without steal the CPU rose by 3.5 µs, and early writes are not the cause: with them it differs by -1.2 to +1.3 µs.
 In every run of the new build the syncs were the longest stages of the slowest 1%. [The disk throttles at this rate](disk-stalls.md), and the profile has nothing left that is large.
+
+## A restart of all nodes at 150,000 actions/s
+
+`cluster-restart --stored-scale 0 --rate 150000 --duration 50s`. The checker passed the first run of d85a85b2, and the others had only the audit. Times are seconds from the nodes' start, except for the stall, which includes the 2 s of the outage.
+
+| Build | Longest stall of a shard | Backlog answered | All calls normal | Longest wait | Unanswered | Steal |
+|---|---|---|---|---|---|---|
+| 98d9846c | 8.2, 8.0, 8.5 | 31, 25, 26 | never, 25, never | 32, 25, 27 | 12,790, 0, 8,172 | 63, 10, 7 |
+| d85a85b2 | 3.8, 5.0, 4.2 | 10.0, 9.1, 7.6 | 19.3, 14.3, 11.3 | 10.5, 10.0, 8.1 | 0, 0, 0 | 52, 9, 1 |
+
+So the last shard committed 1.8 to 3.0 s after the start, which meets the target of 3 s here. [Other runs](../design/restart-replay.md) took 4.0 to 4.7 s.
+**Normal calls 10 s later are missed in two runs of three.** The p99 was below 110 ms from 10 s after the start in all three, but single seconds exceeded 50.
+
+## Three times the capacity
+
+`overload --stored-scale 0 --scale 0.2 --rate 75000 --duration 24s --ledger-cpus 12-15 --bot-cpus 0-9`, in the same alternation and with the checker in the same run. The second column is `peak` at 90,000/s for 8 s on those cores.
+
+| Build | Committed/s in the overload | Offered 90,000/s | Uncommitted actions without code 201, of 1.6 to 1.9 million |
+|---|---|---|---|
+| 98d9846c | 75,100, 79,000, 88,300 | 79,400, 86,900, 89,100 | 165, 203, 592 |
+| d85a85b2 | 70,100, 70,000, 67,000 | 64,600, 75,700, 77,600 | 8, 63, 6 |
+
+The overload keeps 86 to 108% of that rate, so the target of 90% is missed once, and a few calls still lack an answer.
+**Three nodes that share four cores commit about 13% less than before, in every pair.** I found that too late to attribute it. The candidates are the shorter checkpoint period, early writes, the lower bound of admission, and the accounting of work and memory.
+On 24 cores the CPU of an action rose by at most 5%, and on twelve machines it did not rise.
+
+## Checks of 313d0adf
+
+| Check | Result |
+|---|---|
+| The external history checker, four new seeds of 100 s | Three pass. The fourth rebooted all nodes just after it had wiped one, and so [waited for `confirm-disk`](../../docs/operations.md#confirming-a-disk), as it does on 98d9846c. The feed then ended early, so the checker reported every later action as missing |
+| The scripts of the 79 bugs of 57a4dd7e | 74 pass, and four more once they create the file that confirms a redundant archive. O18 is open |
+| The scripts of 96 earlier bugs | 91 pass. Three need [adaptations](checks-after-the-bug-fixes.md) that were not repeated, and O10 is a known issue. **H3 [fails again](../bugs/congested-node-waits-longer.md)** |
