@@ -44,6 +44,6 @@ On 24 cores the CPU of an action rose by at most 5%, and on twelve machines it d
 
 | Check | Result |
 |---|---|
-| The external history checker, four new seeds of 100 s | Three pass. The fourth rebooted all nodes just after it had wiped one, and so [waited for `confirm-disk`](../../docs/operations.md#confirming-a-disk), as it does on 98d9846c. The feed then ended early, so the checker reported every later action as missing |
+| The external history checker, four new seeds of 100 s | Three pass. The fourth rebooted all nodes just after it had wiped one, and so [waited for `confirm-disk`](../../docs/operations.md#confirming-a-disk), as it does on 98d9846c. The feed then ended early, so the checker reported over 100,000 violations, such as missing actions. A repeat waited again; with `confirm-disk` run before its check, only that wait was a violation |
 | The scripts of the 79 bugs of 57a4dd7e | 74 pass, and four more once they create the file that confirms a redundant archive. O18 is open |
 | The scripts of 96 earlier bugs | 91 pass. Three need [adaptations](checks-after-the-bug-fixes.md) that were not repeated, and O10 is a known issue. **H3 [fails again](../bugs/congested-node-waits-longer.md)** |
