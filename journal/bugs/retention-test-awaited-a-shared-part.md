@@ -1,9 +1,9 @@
 # The retention test waited for a part that could stay in use
 
-**Found by** a full run of the checks, in which `TestBucket/retention` timed out after 180 s and 69 bases.
+**Found by** a full run of the checks, in which `TestBucket/retention` and `TestRetentionDeletesOnlyOldObjects` timed out after 180 s.
 
-**Cause.** The test waited for the deletion of the first base's part with the lowest digest, which is a random one of seven. Later bases share five of them, and three still after 30 s.
-A file that no compaction rewrites keeps its part for good, and rightly so. That the awaited part was still listed is inferred, since the failed run's manifests were not kept.
+**Cause.** The test waited for the deletion of the first base's part with the lowest digest, which is one of seven. One of those, of 2,951 bytes, never changes, so every later base lists it, and rightly keeps it.
+In two runs each of 98d9846c and of the present code, it alone remained from 40 s to 160 s. Its digest had probably been a high one until this work changed the file's content; I did not identify the file.
 
-**Fix.** The test now checks all parts of the first base: each must be deleted or listed by the newest base. It waits for two deletions in turn, so the second is of a part that was shared. It passed 21 of 21 runs beside other load.
-It no longer sees the deletion of the three longest-lived parts. Nobody else has reviewed the replacement yet.
+**Fix.** The test now waits until all parts of the first base but one are deleted, and checks at each step that the newest base lists those that remain. That is stricter than one random part.
+My first replacement stopped after two deletions, which missed the two parts that are shared longest. Nobody else has reviewed the replacement yet.

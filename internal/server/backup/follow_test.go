@@ -289,7 +289,7 @@ func TestFollowerStartsANewChainAfterAGap(t *testing.T) {
 func TestRetentionDeletesOnlyOldObjects(t *testing.T) { checkRetention(t, t.TempDir()) }
 
 // checkUnusedPartsAreDeleted returns an error unless some of parts are deleted, and the newest base lists all others. A file
-// that no compaction rewrites keeps its part in every later base. On success it sets parts to those that remain.
+// that never changes keeps its part in every later base. On success it sets parts to those that remain.
 func (c *testCluster) checkUnusedPartsAreDeleted(location string, parts *[]archive.Object) error {
 	store, err := archive.OpenStore(c.ctx, location)
 	requireNoError(c.t, err)
@@ -299,7 +299,7 @@ func (c *testCluster) checkUnusedPartsAreDeleted(location string, parts *[]archi
 		return err
 	}
 	remaining := slices.DeleteFunc(c.listObjects(location, "base-parts"), func(part archive.Object) bool { return !slices.Contains(*parts, part) })
-	if len(remaining) == len(*parts) && len(remaining) > 0 {
+	if len(remaining) == len(*parts) {
 		return fmt.Errorf("all %d parts exist", len(remaining))
 	}
 	for _, part := range remaining {
@@ -328,8 +328,8 @@ func checkRetention(t *testing.T, location string) {
 			return nil
 		})
 	}
-	// The second deletion is of a part that later bases have shared.
-	for range 2 {
+	// One small file never changes, and has the same content in both shards.
+	for len(firstParts) > 1 {
 		old.waitUntil(func() error { return old.checkUnusedPartsAreDeleted(location, &firstParts) })
 	}
 	old.waitUntil(func() error {
