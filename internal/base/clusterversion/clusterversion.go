@@ -16,8 +16,10 @@ const (
 	Version6 Version = 6
 	// Version7 is the version after Version6.
 	Version7 Version = 7
+	// Version8 is the version after Version7.
+	Version8 Version = 8
 	// released is the version of this source tree: the last row of table.
-	released Version = 7
+	released Version = 8
 	// Latest is the newest version that this binary reads and writes. A new cluster starts at it.
 	Latest = released + syntheticCount
 	// Oldest is the oldest version that this binary writes. It reads the stored data of all earlier ones. Raising it needs a
@@ -52,7 +54,8 @@ var table = [released + 1]Formats{
 	4: {Protocol: 6, Entry: 5, Data: 2, Checkpoint: 4, Backup: 3, Base: 3}, // 3ff4562
 	5: {Protocol: 7, Entry: 6, Data: 3, Checkpoint: 4, Backup: 3, Base: 3}, // 1093685
 	6: {Protocol: 8, Entry: 7, Data: 4, Checkpoint: 4, Backup: 3, Base: 4}, // 57a4dd7e
-	7: {Protocol: 8, Entry: 8, Data: 5, Checkpoint: 4, Backup: 3, Base: 4},
+	7: {Protocol: 8, Entry: 8, Data: 5, Checkpoint: 4, Backup: 3, Base: 4}, // b5ec0d01
+	8: {Protocol: 8, Entry: 9, Data: 6, Checkpoint: 4, Backup: 3, Base: 4},
 }
 
 // Formats returns the formats of v, which must be from 1 to Latest.

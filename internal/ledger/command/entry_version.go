@@ -15,6 +15,8 @@ const (
 	EntryVersion6 byte = 6
 	// EntryVersion7 is the version of the sixth release, 57a4dd7e, and of new entries until an upgrade from it is finalized.
 	EntryVersion7 byte = 7
-	// EntryVersion8 is the version of new entries.
+	// EntryVersion8 is the version of b5ec0d01, and of new entries until an upgrade from it is finalized.
 	EntryVersion8 byte = 8
+	// EntryVersion9 is the version of new entries.
+	EntryVersion9 byte = 9
 )

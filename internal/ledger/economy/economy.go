@@ -106,7 +106,7 @@ func Open(config Config) (*Economy, error) {
 	pages := paged.NewStore(config.Rows)
 	tracker := pages.Tracker()
 	e := &Economy{
-		entryVersion: command.EntryVersion8,
+		entryVersion: command.EntryVersion9,
 
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
 		residency: residency{limitBytes: config.MemoryLimitBytes, largePageBytes: defaultLargePageBytes},

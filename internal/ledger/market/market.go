@@ -79,7 +79,7 @@ type Market struct {
 
 // Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
 func Open(config Config) (*Market, error) {
-	m := &Market{entryVersion: command.EntryVersion8, config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m := &Market{entryVersion: command.EntryVersion9, config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.regionalBooks = map[uint32][]regionalBook{}
 	m.SetSlotMap(command.NewSlotMap(1))
 	headers, hasLayoutRow, err := scanHeaders(config.Rows)

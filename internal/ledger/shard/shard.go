@@ -19,7 +19,7 @@ import (
 )
 
 // EntryVersion is the format version of new log entries.
-const EntryVersion = command.EntryVersion8
+const EntryVersion = command.EntryVersion9
 
 // Waiter identifies, on the leader, a caller that awaits a response. It is 0 on the followers, and
 // never affects the replicated state.
