@@ -11,6 +11,6 @@ Corrections now record a rule version, since this release never charges deferred
 Omitting only the restoration would have charged the buyers' refunds back. Dropping every change that opposes an earlier one would have dropped later refunds. Refusing the plan would have left the rest of the incident uncorrected.
 
 **Cost.** The check cannot compare a `retained` reversal with a rule. Barter that an earlier release burned without a refund is listed, and no longer restored. Any wider flags still restore all that is deferred, also what the narrower ones deferred.
-If an earlier release charged back only a part of a deferred mint, a later refund to that wallet is lowered by up to the rest: `TestKnownIssuePartialLegacyChargebackLowersALaterRefund` shows that. The metadata has 10 more bytes.
+The metadata has 10 more bytes. The first form of this fix [retained too much or too little money](correction-retained-the-wrong-chargeback.md).
 
 **Test.** `checkLegacyChargebackIsRetained`, `checkLegacyBurnIsRetained` and `checkLegacySharedCraftIsRetained` in `TestCorrections`, which fail without the fix.

@@ -2,14 +2,11 @@ package correction
 
 import (
 	"encoding/json"
-	"fmt"
-	"testing"
 	"time"
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/tickets"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // newLegacyCorrection starts a correction of account with the metadata of release 57a4dd7e.
@@ -49,18 +46,31 @@ func checkLegacyChargebackIsRetained(c *testCase) {
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
-func TestKnownIssuePartialLegacyChargebackLowersALaterRefund(t *testing.T) {
-	c := newTestCase(t, startWorld(t), 10)
+func checkPartialLegacyChargebackLowersNoRefund(c *testCase) {
 	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
 	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 500).Request())
-	balanceBeforeSale := c.getBalance(c.first)
 	c.call(newTransaction(c.second, "trade").MoveItem(c.second, c.mintFaultyOre(c.second, 10), client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
 	c.applyCompletely()
-	var violation error
-	if balance := c.getBalance(c.first); balance != balanceBeforeSale {
-		violation = fmt.Errorf("the buyer has %d after the refund, expected %d", balance, balanceBeforeSale)
-	}
-	knownissue.ExpectFailure(t, violation)
+	c.expectState("0/10200 0/10000 0/10000")
+}
+
+func checkLegacyChargebackOffsetsNoLaterSale(c *testCase) {
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).Request())
+	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// The legacy plan has taken 700 and refunded 300 in one change of the wallet.
+func checkNettedLegacyChargebackIsRetained(c *testCase) {
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	itemID := c.mintFaultyOre(c.second, 10)
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, itemID, client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnStack(c.first, itemID).BurnMoney(c.first, 1, 400).Request())
+	c.call(c.newLegacyCorrection(c.second).BurnMoney(c.second, 1, 300).Request())
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
 }
 
 func checkLegacyBurnIsRetained(c *testCase) {

@@ -60,7 +60,7 @@ func sumAdjustments(entries map[reversalKey]*Reversal) assetTotals {
 	return totals
 }
 
-// retainChargebacks lowers each refund that is due by the account's deferred mints of money that rule version 0 has charged back.
+// retainChargebacks lowers what is due to each account by its deferred mints of money, as far as rule version 0 has charged them back.
 func (r *reversal) retainChargebacks() {
 	charged := walletAmounts{}
 	for _, minted := range r.deferredMoney {
@@ -80,10 +80,35 @@ func (r *reversal) retainChargebacks() {
 			}
 		}
 	}
+	excesses := r.computeLegacyExcesses(charged)
 	for _, minted := range charged.listChanges() {
-		if refund := r.due[minted.account][changeKey{changeType: changeWallet, asset: minted.currency}]; refund != nil && refund.Sign() > 0 {
-			minted.amount = new(big.Int).Set(slices.MinFunc([]*big.Int{minted.amount, refund}, (*big.Int).Cmp))
+		if excess := excesses[minted.walletKey]; excess.Sign() > 0 {
+			minted.amount = slices.MinFunc([]*big.Int{minted.amount, excess}, (*big.Int).Cmp)
 			r.reverseMoney(r.getEntry(reversalKey{rule: ruleRetained}), []moneyChange{minted}, big.NewRat(1, 1))
 		}
 	}
+}
+
+// computeLegacyExcesses returns, for each of wallets, how much more the plans of rule version 0 have taken than the reversals of
+// the transactions before them explain. Those plans recorded only the net change, and took no more than a wallet held.
+func (r *reversal) computeLegacyExcesses(wallets walletAmounts) walletAmounts {
+	excesses := walletAmounts{}
+	for wallet := range wallets {
+		applied, excess := r.corrections[wallet.account], getOrCreate(excesses, wallet)
+		for planTimestamp, planChanges := range applied.byPlan {
+			if change := planChanges[changeKey{changeType: changeWallet, asset: wallet.currency}]; change != nil && planTimestamp <= applied.legacyPlanTimestamp {
+				excess.Sub(excess, change)
+			}
+		}
+	}
+	for key, entry := range r.entries {
+		for _, adjustment := range entry.Adjustments {
+			account := uint64(adjustment.Account)
+			excess := excesses[walletKey{account, adjustment.Currency}]
+			if excess != nil && adjustment.ItemType == 0 && r.hasLegacyCorrection(account, key.position.timestamp) {
+				excess.Add(excess, adjustment.Change.Num())
+			}
+		}
+	}
+	return excesses
 }

@@ -1,0 +1,19 @@
+# A correction retained the wrong part of an earlier chargeback
+
+**Found by** reading [the fix that retains chargebacks](correction-deferral-undid-a-correction.md). The second case showed while I fixed the first.
+
+**How it showed.** Release 57a4dd7e has charged back a mint of 700 that the present rules defer.
+
+1. The wallet held only 500 of it. A later refund of 300 to that account was lowered to 100.
+2. It held all 700, and the account later sold faulty ore for 300. The buyer got the refund and the seller kept the price, so the correction minted 300.
+
+**Cause.** The plan retained the smaller of the deferred mint and the net change that was due. That net change includes later refunds and chargebacks, which say nothing of what the earlier release took.
+
+**Fix.** It retains what the earlier plans took beyond the reversals of the transactions before them, up to the deferred mint. Those plans recorded only one net change for each wallet.
+Capping by that change alone was rejected: a chargeback of 700 beside a refund of 300 is a change of 400, and 300 of the faulty money would return.
+
+**Limit.** If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
+
+**Cost.** One more pass over the reversals of a plan.
+
+**Tests.** `checkPartialLegacyChargebackLowersNoRefund` and `checkLegacyChargebackOffsetsNoLaterSale` in `TestCorrections` fail without the fix. `checkNettedLegacyChargebackIsRetained` guards against the rejected option.
