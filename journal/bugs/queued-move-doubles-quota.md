@@ -11,3 +11,5 @@
 **Cost.** 24 more bytes for each move in flight. A queued move that mints under a quota scans about 600 charges at most. The time between submission and commit is still not added to the window.
 
 **Test.** `TestMintOfAQueuedMoveCountsFromItsSubmission`.
+
+The renewal was later replaced by [a charge that lasts until the result](quota-counted-admissions.md).

@@ -32,8 +32,8 @@ Forty runs of 20 minutes with restarts, and with lost and delayed requests, had 
 
 - The SDK's retries of one mint of a tenth of the quota used it up during a shard's outage of 10 s. A node now remembers the actions whose mint exceeds its reserve, at most 256 for each unit, and
   only renews their charge. Remembering every mint would take about 100 MB on each of 12 nodes at 600,000 actions/s, by estimate.
-- Two mints of 995 under a quota of 1,000 committed 40 s apart, after a link had held the first for 20 s. The quota counts admissions, as it did before, and the docs now say so. A deadline
-  in each minting command would close that, but would make those commands depend on the cluster's time. It was not built.
+- Two mints of 995 under a quota of 1,000 committed 40 s apart, after a link had held the first for 20 s. The quota counted admissions.
+  [It now counts commits](../bugs/quota-counted-admissions.md).
 
 ## Cost
 

@@ -38,8 +38,6 @@ type Caller struct {
 	Cluster routing.Submitter
 	SlotMap *command.SlotMap
 	Runtime platform.Runtime
-	// OnSubmit, if set, runs when the command has all its reservations.
-	OnSubmit func()
 	// OnTimeout replaces the reply if the command has waited for too long.
 	OnTimeout func()
 }
@@ -140,9 +138,6 @@ func (s *reservationSink) DeliverReply(_ uint64, status routing.Status, _ []byte
 	default:
 		call := m.call
 		call.Sink, m.heldCount = m, len(m.slots)
-		if m.OnSubmit != nil {
-			m.OnSubmit()
-		}
 		m.Cluster.Submit([]routing.Call{call})
 	}
 }

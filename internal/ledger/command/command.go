@@ -86,7 +86,10 @@ type Command struct {
 	Session     Session
 	// CredentialID is that of the caller. It is 0 in the cluster's own commands and before EntryVersion5. Fingerprint omits it.
 	CredentialID uint64
-	Number       uint64
+	// CommitDeadline, unless it is 0, is the cluster's time from which this attempt of a mint under a quota must not commit. No
+	// command before EntryVersion9 has it, and Fingerprint omits it.
+	CommitDeadline int64
+	Number         uint64
 	// Legs lists each account of the footprint once. The actor, if there is one, is first.
 	Legs         []Leg
 	Operations   []Operation

@@ -29,6 +29,7 @@ const (
 	hasCredentialID
 	hasWithSession
 	hasReservedMoveBytes
+	hasCommitDeadline
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -117,7 +118,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
 		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit) | selectBit(c.CredentialID != 0, hasCredentialID) |
-		selectBit(c.IsWithSession, hasWithSession) | selectBit(c.ReservedMoveBytes != 0, hasReservedMoveBytes)
+		selectBit(c.IsWithSession, hasWithSession) | selectBit(c.ReservedMoveBytes != 0, hasReservedMoveBytes) | selectBit(c.CommitDeadline != 0, hasCommitDeadline)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -138,6 +139,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	}
 	if mask&hasReservedMoveBytes != 0 {
 		buffer = codec.AppendUint(buffer, uint64(c.ReservedMoveBytes))
+	}
+	if mask&hasCommitDeadline != 0 {
+		buffer = codec.AppendFixed64(buffer, uint64(c.CommitDeadline))
 	}
 	return c.appendBody(buffer, mask)
 }
@@ -292,6 +296,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if mask&hasReservedMoveBytes != 0 {
 		c.ReservedMoveBytes = uint32(reader.Uint())
+	}
+	if mask&hasCommitDeadline != 0 {
+		c.CommitDeadline = int64(reader.Fixed64())
 	}
 	scopes, descriptor := c.decodeBody(&reader, mask), &typeDescriptors[c.Type]
 	switch {

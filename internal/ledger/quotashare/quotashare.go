@@ -1,7 +1,7 @@
 // Package quotashare divides each credential's mint quota among the nodes through which it mints.
 //
 // The shard of the credential's ID keeps a Table. A node holds a lease on a share of the quota, and itself ensures that what it
-// has let through in the last Period is within that share. The shares never add up to more than the quota, and one that is
+// has let through, and that may have committed in the last Period or may still commit, is within that share. The shares never add up to more than the quota, and one that is
 // not renewed counts until its holder's last mint has left the Period. So no Period has more mints than the quota.
 package quotashare
 
@@ -17,7 +17,7 @@ import (
 const (
 	// Period is the time over which a quota counts mints.
 	Period = time.Minute
-	// LeaseDuration is how long a holder may mint after it has sent a Request.
+	// LeaseDuration is how long the mints of a holder may commit after it has sent a Request.
 	LeaseDuration = Period
 	// retentionMs has a margin for the rates of the clocks, and for the logged ticks that follow a Request but cover time before it.
 	retentionMs = uint64((LeaseDuration + Period + Period/20) / time.Millisecond)

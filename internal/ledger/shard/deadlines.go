@@ -17,6 +17,9 @@ func (s *sharedState) checkTimeWindow(c *command.Command, timestamp int64) *meri
 	window, latestTime := c.TimeWindow, s.clock.LatestTime()
 	isUncertain := func(bound int64) bool { return timestamp < bound && bound <= latestTime }
 	switch {
+	case c.CommitDeadline != 0 && s.clock.WallTime() >= c.CommitDeadline:
+		// Neither a timestamp that is ahead nor an uncertain time may stop all mints, so this compares the lower bound.
+		return newUnavailableError("the mint's reservation of its quota ended at %d, and the time is %d", c.CommitDeadline, s.clock.WallTime())
 	case isUncertain(window.Start), isUncertain(window.End):
 		return s.newUncertainTimeError(timestamp, "a bound of the time precondition")
 	case !window.Contains(timestamp):

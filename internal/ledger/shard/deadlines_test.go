@@ -110,3 +110,38 @@ func TestOnlyCommandsThatDependOnAnUncertainExpiryAreRefused(t *testing.T) {
 		t.Fatalf("the retry has order %v, expected 2 units at 100", order)
 	}
 }
+
+func TestMintIsRefusedRetryablyFromItsCommitDeadline(t *testing.T) {
+	runOnBothProtocols(t, func(t *testing.T, newCluster func(*testing.T) *testCluster) {
+		for shardCount := range command.ShardID(3) {
+			c := newCluster(t)
+			actor := c.newAccount(1, 0)
+			operations := []*meridianv1.Operation{mintMoney(actor, 1)}
+			for shard := range shardCount {
+				operations = append(operations, mintMoney(c.newAccount(shard+2, 0), 1))
+			}
+			request := c.newTransaction(actor, operations...)
+			attempt := func(delay time.Duration, expected meridianv1.Code) {
+				t.Helper()
+				compiled := c.compile(request)
+				compiled.CommitDeadline = c.wallTime + int64(5*time.Second)
+				if shardCount == 0 {
+					c.wallTime += int64(delay)
+				}
+				waiter := c.submitCommand(compiled)
+				if shardCount > 0 {
+					c.wallTime += int64(delay) // The other shards get the mint late.
+				}
+				c.deliverAmong()
+				c.requireCode(waiter, expected)
+			}
+			attempt(5*time.Second, codeUnavailable)
+			c.requireBalance(actor, 0)
+			c.timeUncertainty = testUncertainty
+			attempt(4*time.Second, codeOK)
+			// A late retry gets the stored result.
+			attempt(time.Minute, codeOK)
+			c.requireBalance(actor, 1)
+		}
+	})
+}

@@ -49,6 +49,8 @@ type Options struct {
 	Queries Queries
 	// GetSlotMap returns the latest slot map. The default is one with a single shard.
 	GetSlotMap func() *command.SlotMap
+	// GetTimeBounds, if set, returns the bounds of the cluster's time, from which mints under a quota get their deadlines.
+	GetTimeBounds func() (earliestTime, latestTime int64)
 	// Notifications, if set, serves the subscriptions. The gateway closes it.
 	Notifications *notification.Hub
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.

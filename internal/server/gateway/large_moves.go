@@ -6,7 +6,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/server/quota"
 )
 
 var largeMoveDelayResponse = encodeQueueFailure("the request waited too long in a shard's queue of large moves and other large requests")
@@ -16,8 +15,8 @@ var largeMoveDelayResponse = encodeQueueFailure("the request waited too long in 
 type limitedMove struct {
 	exchange *exchange
 	call     routing.Call
-	// mintCharge is renewed when the move leaves the queue, because it mints only then.
-	mintCharge quota.Charge
+	// sink gets the last reply.
+	sink routing.Sink
 }
 
 // PrefetchReply implements routing.PrefetchSink.
@@ -27,7 +26,7 @@ func (m *limitedMove) PrefetchReply() { cpucache.Prefetch(m) }
 func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
 	e, movedBytes := m.exchange, movequeue.ParseRefusal(payload)
 	if movedBytes == 0 {
-		e.DeliverReply(token, status, payload)
+		m.sink.DeliverReply(token, status, payload)
 		return
 	}
 	options := &e.gateway.options
@@ -36,7 +35,6 @@ func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload 
 	m.call.Payload = bytes.Clone(m.call.Payload)
 	movequeue.Resubmit(m.call, movedBytes, movequeue.Caller{
 		Context: e.ctx, Cluster: options.Cluster, SlotMap: options.GetSlotMap(), Runtime: options.Runtime,
-		OnSubmit: func() { e.gateway.quotas.RenewCharge(e.credential, m.mintCharge) },
 		OnTimeout: func() {
 			e.gateway.counters.overloadedCount.Add(1)
 			e.finishRequest(token, largeMoveDelayResponse, false)

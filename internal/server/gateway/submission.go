@@ -263,17 +263,19 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		}
 	}
 	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, shard.NeedsWorkLimit(compiled)
-	mint := quota.DescribeMint(credential, compiled)
-	mintCharge, isCharged := s.gateway.quotas.TryCharge(credential, mint)
-	if !isCharged {
-		s.exchange.submitWithinQuota(call, compiled, mint)
-		return nil
+	if mint := quota.DescribeMint(credential, compiled); !mint.IsEmpty() {
+		charge, isCharged := s.gateway.quotas.TryCharge(credential, mint, s.gateway.getChargeTimeout(call))
+		if !isCharged {
+			s.exchange.submitWithinQuota(call, compiled, mint)
+			return nil
+		}
+		s.exchange.attachCharge(&call, compiled, mint, charge)
 	}
 	offset := len(s.payloads)
 	s.payloads = compiled.Append(s.payloads)
 	call.Payload = s.payloads[offset:]
 	if compiled.HasMoveLimit {
-		call.Sink = &limitedMove{exchange: s.exchange, call: call, mintCharge: mintCharge}
+		call.Sink = &limitedMove{exchange: s.exchange, call: call, sink: call.Sink}
 	}
 	s.calls = append(s.calls, call)
 	return nil

@@ -26,7 +26,7 @@ func (p *process) openGateway(config *tls.Config) {
 	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	hub := notification.NewHub(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer, RecoveryTime: admission.NodeRecoveryTime,
+		GetSlotMap: cluster.GetSlotMap, Tracer: p.tracer, RecoveryTime: admission.NodeRecoveryTime, GetTimeBounds: p.core.Clock().GetTimeBounds,
 		Adviser: steering.NewAdviser(p.location.ClientAddress, (&gatewayCache{core: p.core}).listGateways),
 		Cluster: cluster, Runtime: p.runtime, Queries: queries, Notifications: hub, FeedMemoryBytes: newMemoryBudget(p.config.MemoryLimitBytes).feedBytes,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, VerifyReplicas: p.verifyReplicas, GetPeerSilence: p.getPeerSilence, Logger: p.logger,

@@ -23,7 +23,8 @@ const (
 
 type waiter struct {
 	Mint
-	done func(Result)
+	timeout time.Duration
+	done    func(Result)
 	// isRequested is set once a request for a share includes amounts.
 	isRequested bool
 }
@@ -59,21 +60,38 @@ func newAccount(table *Table, credential *meridianv1.Credential) *account {
 	return a
 }
 
-func (a *account) tryCharge(mint Mint, now time.Duration) (Charge, bool) {
+func (a *account) tryCharge(mint Mint, timeout, now time.Duration) (Charge, bool) {
 	if a.expireCharges(now); now >= a.leaseEndTime {
 		return Charge{}, false
 	}
-	if !mint.amounts.Exceeds(a.reserve) {
-		return a.addChargeWithin(a.share, mint.amounts, now)
+	// The shard keeps a lease that is not renewed for one period after its end.
+	charge := Charge{mint.amounts, min(now+timeout, a.leaseEndTime)}
+	if previous, isRetry := a.largeCharges[mint]; isRetry && a.removeCharge(previous) {
+		a.largeCharges[mint] = Charge{mint.amounts, max(charge.deadline, previous.deadline)}
+		a.addCharge(a.largeCharges[mint])
+		return charge, true
 	}
-	charge, isCharged := a.renewCharge(a.largeCharges[mint], now)
-	if !isCharged {
-		charge, isCharged = a.addChargeWithin(a.share, mint.amounts, now)
+	if a.sum.Add(mint.amounts).Exceeds(a.share) {
+		return Charge{}, false
 	}
-	if isCharged {
+	if a.addCharge(charge); mint.amounts.Exceeds(a.reserve) {
 		a.largeCharges[mint] = charge
 	}
-	return charge, isCharged
+	return charge, true
+}
+
+func (a *account) settleCharge(mint Mint, charge Charge, now time.Duration) {
+	isLarge := mint.amounts.Exceeds(a.reserve)
+	if isLarge {
+		charge = a.largeCharges[mint] // All attempts share it.
+	}
+	if a.expireCharges(now); !a.removeCharge(charge) {
+		return
+	}
+	charge.deadline = now
+	if a.addCharge(charge); isLarge {
+		a.largeCharges[mint] = charge
+	}
 }
 
 func (a *account) isShareLow() bool {
@@ -99,7 +117,7 @@ func (a *account) runTimer(now time.Duration) []func() {
 		}
 		return []func(){a.sendRequest(quotashare.Amounts{}, now)}
 	}
-	maps.DeleteFunc(a.largeCharges, func(_ Mint, charge Charge) bool { return charge.expiryTime <= now })
+	maps.DeleteFunc(a.largeCharges, func(_ Mint, charge Charge) bool { return charge.getExpiryTime() <= now })
 	dueTime := now
 	if len(a.charges) > 0 {
 		dueTime = min(a.renewalTime, a.charges[0].expiryTime)
@@ -115,7 +133,7 @@ func (a *account) update(now time.Duration) (effects []func()) {
 	}
 	a.expireCharges(now)
 	a.waiters = slices.DeleteFunc(a.waiters, func(w waiter) bool {
-		charge, isCharged := a.tryCharge(w.Mint, now)
+		charge, isCharged := a.tryCharge(w.Mint, w.timeout, now)
 		var failure *meridianv1.Error
 		switch {
 		case isCharged:

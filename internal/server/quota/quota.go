@@ -96,25 +96,26 @@ func sumMints(credential *meridianv1.Credential, compiled *command.Command) (sum
 	return sum
 }
 
-// TryCharge counts mint against the node's share of the quota of credential, if the share has room. It counts whatever its result.
-func (t *Table) TryCharge(credential *meridianv1.Credential, mint Mint) (charge Charge, isCharged bool) {
-	if mint.amounts == (quotashare.Amounts{}) {
-		return Charge{}, true
-	}
+// IsEmpty reports whether the action mints nothing that has a quota.
+func (m Mint) IsEmpty() bool { return m.amounts == quotashare.Amounts{} }
+
+// TryCharge counts mint against the node's share of the quota of credential, if the share has room. The mint must commit within
+// GetRemainingTime, which is at most timeout. Whatever its result, it counts until a period after that, or after SettleCharge.
+func (t *Table) TryCharge(credential *meridianv1.Credential, mint Mint, timeout time.Duration) (charge Charge, isCharged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	a := t.accounts[credential.Id]
 	if a == nil {
 		return Charge{}, false
 	}
-	if charge, isCharged = a.tryCharge(mint, t.getTime()); isCharged && a.isShareLow() {
+	if charge, isCharged = a.tryCharge(mint, timeout, t.getTime()); isCharged && a.isShareLow() {
 		a.scheduleUpdate()
 	}
 	return charge, isCharged
 }
 
 // AwaitCharge is TryCharge after a request for a larger share. It calls done once, on another goroutine. done must not block.
-func (t *Table) AwaitCharge(credential *meridianv1.Credential, mint Mint, done func(Result)) {
+func (t *Table) AwaitCharge(credential *meridianv1.Credential, mint Mint, timeout time.Duration, done func(Result)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queue == nil {
@@ -125,19 +126,24 @@ func (t *Table) AwaitCharge(credential *meridianv1.Credential, mint Mint, done f
 		a = newAccount(t, credential)
 		t.accounts[credential.Id] = a
 	}
-	a.waiters = append(a.waiters, waiter{Mint: mint, done: done})
+	a.waiters = append(a.waiters, waiter{Mint: mint, timeout: timeout, done: done})
 	a.scheduleUpdate()
 }
 
-// RenewCharge makes charge count from now. It ignores an expired charge, whose call is past its deadline.
-func (t *Table) RenewCharge(credential *meridianv1.Credential, charge Charge) {
-	if charge == (Charge{}) {
-		return
-	}
+// GetRemainingTime returns the time within which the mint of charge must commit.
+func (t *Table) GetRemainingTime(charge Charge) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return charge.deadline - t.getTime()
+}
+
+// SettleCharge makes the charge of mint count for a period from now. No attempt of mint may commit later. It is called at most
+// once for each charge, and ignores an expired one.
+func (t *Table) SettleCharge(credential *meridianv1.Credential, mint Mint, charge Charge) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if a := t.accounts[credential.Id]; a != nil {
-		a.renewCharge(charge, t.getTime())
+		a.settleCharge(mint, charge, t.getTime())
 	}
 }
 

@@ -30,7 +30,9 @@ type testCluster struct {
 	random     *rand.Rand
 	// failureChance is that of a request that gets no reply, and that takes effect late or never.
 	failureChance float64
-	mints         []mint
+	// delayChance is that of a mint that commits at any time before its deadline, with or without a reply.
+	delayChance float64
+	mints       []mint
 	// codeCounts has the results of the mints that waited.
 	codeCounts   map[meridianv1.Code]int
 	requestCount int
@@ -85,15 +87,28 @@ func (c *testCluster) repeatMint(nodeIndex int, operationType command.OperationT
 	}
 	action := DescribeMint(c.credential, compiled)
 	sum := action.amounts
-	if _, isCharged := table.TryCharge(c.credential, action); isCharged {
-		c.mints = append(c.mints, mint{c.Now(), sum[0] + sum[1]})
+	commit := func(charge Charge) {
+		if c.delayChance == 0 || c.random.Float64() >= c.delayChance {
+			c.mints = append(c.mints, mint{c.Now(), sum[0] + sum[1]})
+			table.SettleCharge(c.credential, action, charge)
+			return
+		}
+		isAnswered := c.random.IntN(2) == 0
+		c.Schedule(time.Duration(c.random.Int64N(int64(table.GetRemainingTime(charge)))), func() {
+			if c.mints = append(c.mints, mint{c.Now(), sum[0] + sum[1]}); isAnswered {
+				table.SettleCharge(c.credential, action, charge)
+			}
+		})
+	}
+	if charge, isCharged := table.TryCharge(c.credential, action, time.Minute); isCharged {
+		commit(charge)
 		return
 	}
-	table.AwaitCharge(c.credential, action, func(result Result) {
+	table.AwaitCharge(c.credential, action, time.Minute, func(result Result) {
 		if result.Status != routing.StatusAnswered {
 			c.codeCounts[meridianv1.Code_CODE_UNAVAILABLE]++
 		} else if c.codeCounts[result.Failure.GetCode()]++; result.Failure == nil {
-			c.mints = append(c.mints, mint{c.Now(), sum[0] + sum[1]})
+			commit(result.Charge)
 		}
 	})
 }
@@ -128,10 +143,15 @@ func TestNoMinuteHasMoreMintsThanTheQuota(t *testing.T) {
 	}
 }
 
-func TestQuotaHoldsAcrossNodesRestartsAndLostRequests(t *testing.T) {
+func TestQuotaHoldsAcrossNodesRestartsAndLostRequests(t *testing.T) { runQuotaWithFaults(t, 0) }
+
+func TestQuotaHoldsForMintsThatCommitLate(t *testing.T) { runQuotaWithFaults(t, 0.3) }
+
+func runQuotaWithFaults(t *testing.T, delayChance float64) {
 	const quota, nodeCount, minuteCount = 10_000, 4, 20
 	for seed := range uint64(40) {
 		c, busyIndex := newTestCluster(t, seed, quota, nodeCount), 0
+		c.delayChance = delayChance
 		for ; c.Now() < minuteCount*time.Minute; c.RunFor(100 * time.Millisecond) {
 			switch draw := c.random.IntN(3000); {
 			case draw == 0:
@@ -211,5 +231,35 @@ func TestQuotaIsExactForLargeAmounts(t *testing.T) {
 				t.Errorf("%s, operation %v: mints %v and results %v, expected only the last to be refused", name, operationType, c.mints, c.codeCounts)
 			}
 		}
+	}
+}
+
+func TestRetryWithAShorterTimeoutKeepsTheChargeOfAnUnansweredMint(t *testing.T) {
+	const quota = 1000
+	c := newTestCluster(t, 1, quota, 1)
+	c.sendMint(0, command.OperationMintMoney, 1)
+	c.RunFor(time.Second)
+	large := Mint{amounts: quotashare.Amounts{995}}
+	for _, timeout := range []time.Duration{40 * time.Second, 5 * time.Second} {
+		c.tables[0].AwaitCharge(c.credential, large, timeout, func(result Result) { c.codeCounts[result.Failure.GetCode()]++ })
+		c.RunFor(time.Second)
+	}
+	for index, delay := range []time.Duration{97 * time.Second, time.Second} {
+		c.RunFor(delay)
+		c.sendMint(0, command.OperationMintMoney, 995)
+		if c.RunFor(time.Second); len(c.mints) != 1+index || c.codeCounts[meridianv1.Code_CODE_QUOTA_EXCEEDED] != 1 {
+			t.Fatalf("mints %v and codes %v at %v, expected a refusal only until 101 s", c.mints, c.codeCounts, c.Now())
+		}
+	}
+}
+
+// The shard gives the share of a stopped node to another one period after the end of its lease.
+func TestMintMustCommitBeforeTheLeaseEnds(t *testing.T) {
+	c := newTestCluster(t, 1, 25600, 1)
+	c.sendMint(0, command.OperationMintMoney, 1)
+	c.RunFor(20 * time.Second)
+	charge, isCharged := c.tables[0].TryCharge(c.credential, Mint{amounts: quotashare.Amounts{1}}, time.Minute)
+	if remaining := c.tables[0].GetRemainingTime(charge); !isCharged || remaining.Round(time.Second) != 40*time.Second {
+		t.Errorf("charged %t with a remaining time of %v, expected true and 40 s", isCharged, remaining)
 	}
 }
