@@ -22,7 +22,7 @@ and replaces no local file, until it has passed. A run that an old leader writes
 
 ## Repair
 
-A replica indexes the run's pages into temporary local runs, merges them into the archive with a copy of the old catalog, and proposes the result with a higher level. Every replica that finds the fault does so, and the first result wins.
+A replica indexes the run's pages into temporary local runs, merges them into the archive with the segments of the old catalog or of [its copy](../bugs/run-without-its-catalog.md), and proposes the result with a higher level. Every replica that finds the fault does so, and the first result wins.
 That triples the reads of a rare event, and needs no leader, which nodes without the flag do not track. Only the gap could be indexed instead, but a merge needs inputs with disjoint ranges, and the whole range also serves a damaged run.
 
 A missing or wrong object starts the same repair. The failed read is repeated before each step, and the repair ends if it succeeds.
@@ -72,7 +72,6 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 
 ## Open
 
-- A run whose catalog is lost is reported, but not rebuilt: other shards have objects with the same numbers, and a page does not name its shard. `TestKnownIssueRunWithoutItsCatalogIsNotRebuilt` shows it. A rebuild of the following run needs its last 256 pages, and waits for them, as other repairs of that log then do.
 - A UUIDv7 in a gap counts as new until the repair if its time is later than the run's last record. Refusing those would refuse all new actions. `TestKnownIssueFutureRequestIDInAGapIsTakenForNew` shows it.
 - The check of a fetched run knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
 - A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. No query needs it meanwhile.

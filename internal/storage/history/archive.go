@@ -238,7 +238,7 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	}
 	for _, step := range []func(*version) (bool, error){
 		withoutVersion(l.storeMissingObject), withoutVersion(l.archiveSegments), l.checkIndex, l.advanceFetchedIndexCheck, l.repairIndex, l.advanceIndex,
-		withoutVersion(l.dropSegments), l.dropIndex, l.copyFilters, l.fetchDroppedFiles, withoutVersion(l.recordRetention),
+		l.copyCatalogs, withoutVersion(l.dropSegments), l.dropIndex, l.copyFilters, l.fetchDroppedFiles, withoutVersion(l.recordRetention),
 	} {
 		isAdvanced, stepError := l.runWithVersion(step)
 		hasAdvanced, err = hasAdvanced || isAdvanced, errors.Join(err, stepError)

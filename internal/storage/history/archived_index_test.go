@@ -363,9 +363,10 @@ func TestMergeOfADamagedArchivedRunHoldsBackNoDeletion(t *testing.T) {
 	f := replicas[0]
 	replicas.grow(3, 100)
 	oldest := f.log.version.archived[0]
-	// Without its catalog the run cannot be rebuilt.
-	offset, partBytes := int64(oldest.trees[indexTime].firstNode)*nodeBytes, int64(oldest.objects.partBytes)
+	// Without its catalog and the copy of that, the run cannot be rebuilt.
+	offset, partBytes := int64(oldest.trees[indexSegment].firstNode)*nodeBytes, int64(oldest.objects.partBytes)
 	store.objects[oldest.objects.getPartName(offset/partBytes)][offset%partBytes+100] ^= 1
+	delete(store.objects, oldest.objects.getCatalogCopyName())
 	var err error
 	for range 12 {
 		replicas.appendRecords(100)

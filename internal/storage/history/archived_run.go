@@ -50,8 +50,11 @@ func (l *Log) openArchivedRun(described *archivedRun) *run {
 	namePrefix := makeFileName(described.firstAddress.getPageNumber(), fmt.Sprintf("-%016x%016x-", described.id[0], described.id[1]))
 	return &run{
 		runSummary: described.runSummary, number: described.id[0], nodeBytes: int(described.nodeBytes),
-		objects: &runObjects{archivedRun: described, archive: l.archive, namePrefix: namePrefix, failedReads: &l.archiveProgress.index.failedReads},
-		cache:   l.cache, cacheID: described.id[0] | 1<<63,
+		objects: &runObjects{
+			archivedRun: described, archive: l.archive, namePrefix: namePrefix,
+			failedReads: &l.archiveProgress.index.failedReads, loadedCatalogs: &l.archiveProgress.index.catalogCopies.loaded,
+		},
+		cache: l.cache, cacheID: described.id[0] | 1<<63,
 	}
 }
 
@@ -65,8 +68,8 @@ type runObjects struct {
 	*archivedRun
 	archive    *Archive
 	namePrefix string
-	// failedReads is that of the log's indexArchiver.
-	failedReads *sync.Map
+	// failedReads and loadedCatalogs are those of the log's indexArchiver.
+	failedReads, loadedCatalogs *sync.Map
 }
 
 func (o *runObjects) getPartName(part int64) string {
@@ -85,9 +88,9 @@ func (o *runObjects) readBytes(buffer []byte, offset int64) error {
 	return nil
 }
 
-// storePart stores content as an object, and reads it back.
-func (o *runObjects) storePart(part int64, content []byte) error {
-	name, stored := o.getPartName(part), make([]byte, len(content))
+// storeObject stores content, and reads it back.
+func (o *runObjects) storeObject(name string, content []byte) error {
+	stored := make([]byte, len(content))
 	err := o.archive.Store.PutObject(name, NewContentReader(content))
 	if err == nil {
 		err = o.archive.readObject(name, stored, 0)

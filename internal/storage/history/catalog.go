@@ -64,17 +64,25 @@ func (l *Log) findCatalogedSegment(page uint64) (archivedSegment, error) {
 func (r *run) findSegment(page uint64) (archivedSegment, error) {
 	postings, err := r.readPostings(indexSegment, posting{page << segmentFieldBits, maxAddress}, math.MaxUint64, segmentPostingCount, readBlocking)
 	if err != nil {
-		return archivedSegment{}, err
+		return r.findSegmentInCopy(page, err)
 	}
 	if len(postings) < segmentPostingCount || postings[0].key>>segmentFieldBits-page >= uint64(postings[0].address) {
 		return archivedSegment{}, r.describeError(fmt.Errorf("the catalog has no segment with page %d", page))
 	}
-	found := archivedSegment{pageCount: uint64(postings[0].address)}
-	found.firstPage = postings[0].key>>segmentFieldBits + 1 - found.pageCount
-	for _, word := range postings[1:] {
-		found.digest = binary.LittleEndian.AppendUint32(found.digest, uint32(word.address))
+	return decodeSegments(postings)[0], nil
+}
+
+// decodeSegments is the inverse of appendPostings.
+func decodeSegments(postings []posting) (segments []archivedSegment) {
+	for fields := range slices.Chunk(postings, segmentPostingCount) {
+		decoded := archivedSegment{pageCount: uint64(fields[0].address)}
+		decoded.firstPage = fields[0].key>>segmentFieldBits + 1 - decoded.pageCount
+		for _, word := range fields[1:] {
+			decoded.digest = binary.LittleEndian.AppendUint32(decoded.digest, uint32(word.address))
+		}
+		segments = append(segments, decoded)
 	}
-	return found, nil
+	return segments
 }
 
 // narrowByCatalog returns the part of the pages from low to high that has the first one with a committed record after timestamp.
@@ -107,9 +115,22 @@ func (v *View) narrowByCatalog(timestamp int64, low, high uint64) (newLow, newHi
 // catalogBuilder makes the catalog of the segments from nextSegment up to endSegment, which have receipts.
 type catalogBuilder struct {
 	nextSegment, endSegment uint64
+	timeSampler
+}
+
+// timeSampler makes the postings of indexTime.
+type timeSampler struct {
 	// maxTimestamp and nextPage are of the last sample, and of the page after it.
 	maxTimestamp int64
 	nextPage     uint64
+}
+
+func (s *timeSampler) appendSample(postings []posting, sample pageTimestamp) []posting {
+	if sample.maxTimestamp > s.maxTimestamp {
+		postings = append(postings, posting{uint64(sample.maxTimestamp), recordAddress(s.nextPage)})
+	}
+	s.maxTimestamp, s.nextPage = max(s.maxTimestamp, sample.maxTimestamp), max(s.nextPage, sample.number+1)
+	return postings
 }
 
 // addSegments appends the postings of a batch of segments to catalog. After an error it can be called again.
@@ -128,10 +149,7 @@ func (b *catalogBuilder) addSegments(l *Log, catalog *[treeCount][]posting) erro
 	for index, segment := range segments {
 		catalog[indexSegment] = segment.appendPostings(catalog[indexSegment])
 		for _, sample := range samples[index] {
-			if sample.maxTimestamp > b.maxTimestamp {
-				catalog[indexTime] = append(catalog[indexTime], posting{uint64(sample.maxTimestamp), recordAddress(b.nextPage)})
-			}
-			b.maxTimestamp, b.nextPage = max(b.maxTimestamp, sample.maxTimestamp), max(b.nextPage, sample.number+1)
+			catalog[indexTime] = b.appendSample(catalog[indexTime], sample)
 		}
 	}
 	b.nextSegment += uint64(len(segments))

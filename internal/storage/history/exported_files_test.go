@@ -44,11 +44,12 @@ func TestVerifyArchiveFindsDamageInEachNeededObject(t *testing.T) {
 	}
 	var undetected []string
 	for _, name := range slices.Sorted(maps.Keys(s.store.objects)) {
-		s.store.objects[name][100]++
+		offset := min(100, len(s.store.objects[name])-1)
+		s.store.objects[name][offset]++
 		if _, err := VerifyArchive(s.options.FS, exported.State, exported.Directory, s.store); err == nil {
 			undetected = append(undetected, name)
 		}
-		s.store.objects[name][100]--
+		s.store.objects[name][offset]--
 	}
 	// The history must not need the other objects.
 	for _, name := range undetected {

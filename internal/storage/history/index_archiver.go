@@ -47,6 +47,7 @@ type indexArchiver struct {
 	failedReads sync.Map
 	// nextRepairAddress is where findFaultyRun starts, so that a repair continues, and one that cannot start holds back no other.
 	nextRepairAddress recordAddress
+	catalogCopies     catalogCopies
 	// fetch and filterFetch are nil unless one is in progress.
 	fetch       *indexFetch
 	filterFetch *filterFetch
@@ -59,9 +60,10 @@ type indexJob struct {
 	catalogBuilder  catalogBuilder
 	storedPartCount int64
 	hasAllNodes     bool
+	hasCatalogCopy  bool
 }
 
-func (j *indexJob) isFinished() bool { return j.hasAllNodes && len(j.writer.output) == 0 }
+func (j *indexJob) isFinished() bool { return j.hasCatalogCopy }
 
 // isAppending reports whether a job archives local runs.
 func (a *indexArchiver) isAppending() bool {
@@ -145,7 +147,7 @@ func (l *Log) startIndexAppend(current *version) {
 		}
 	}
 	job.buffers = make([]byte, len(job.inputs)*ioChunkBytes)
-	job.catalogBuilder = catalogBuilder{nextSegment: firstPage / pagesPerSegment, endSegment: endSegment, nextPage: firstPage}
+	job.catalogBuilder = catalogBuilder{nextSegment: firstPage / pagesPerSegment, endSegment: endSegment, timeSampler: timeSampler{nextPage: firstPage}}
 	for _, earlier := range current.archived {
 		if earlier.endAddress <= job.firstAddress {
 			job.catalogBuilder.maxTimestamp = earlier.maxTimestamp
@@ -214,7 +216,7 @@ func (j *indexJob) createWriter(l *Log, maxTimestamp int64) {
 	j.writer = newRunWriter(l.openArchivedRun(j.output))
 }
 
-// continueIndexJob adds a batch of segments to the catalog, or stores one part. After an error of the archive it can be called again.
+// continueIndexJob adds a batch of segments to the catalog, or stores one part or, at last, the copy of the catalog. After an error of the archive it can be called again.
 func (l *Log) continueIndexJob(job *indexJob) (err error) {
 	if job.writer == nil {
 		builder := &job.catalogBuilder
@@ -224,6 +226,11 @@ func (l *Log) continueIndexJob(job *indexJob) (err error) {
 		return err
 	}
 	writer, partBytes := job.writer, int(job.output.partBytes)
+	if job.hasAllNodes && len(writer.output) == 0 {
+		err = writer.run.objects.storeCatalogCopy(decodeSegments(writer.segmentPostings))
+		job.hasCatalogCopy = err == nil
+		return err
+	}
 	throttle := l.maintenance.NewThrottle(func() int { return l.getIndexUrgency(job) })
 	for !job.hasAllNodes && len(writer.output) < partBytes {
 		previousBytes := len(writer.output)
@@ -235,7 +242,7 @@ func (l *Log) continueIndexJob(job *indexJob) (err error) {
 	}
 	job.output.runSummary = writer.run.runSummary
 	length := min(len(writer.output), partBytes)
-	if err := writer.run.objects.storePart(job.storedPartCount, writer.output[:length]); err != nil {
+	if err := writer.run.objects.storeObject(writer.run.objects.getPartName(job.storedPartCount), writer.output[:length]); err != nil {
 		return err
 	}
 	writer.output, job.storedPartCount = slices.Delete(writer.output, 0, length), job.storedPartCount+1

@@ -212,7 +212,7 @@ func TestRunThatCannotBeRebuiltHoldsBackNoOtherRepair(t *testing.T) {
 	lost, damaged := f.log.version.archived[2], f.log.version.archived[0]
 	f.log.archiveProgress.index.nextRepairAddress = lost.objects.firstAddress
 	store.beforeRead = func(name string) error {
-		if strings.HasPrefix(name, lost.objects.namePrefix) || name == damaged.objects.getPartName(0) {
+		if strings.HasPrefix(name, lost.objects.namePrefix) || name == lost.objects.getCatalogCopyName() || name == damaged.objects.getPartName(0) {
 			return fs.ErrNotExist
 		}
 		return nil

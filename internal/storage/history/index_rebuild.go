@@ -19,6 +19,9 @@ type indexRebuild struct {
 	window      tail
 	table       *memtable
 	runs        []*run
+	// timePostings has those of indexTime for the pages before nextPage.
+	timePostings []posting
+	sampler      timeSampler
 	// merge, if it is not nil, combines the last mergeWidth of runs.
 	merge *merge
 }
@@ -65,11 +68,18 @@ func (r *indexRebuild) indexPage(reader *pageReader) error {
 		}
 		return err
 	})
-	if err == nil {
-		r.window.recentMaxTimestamps[r.nextPage%lateWindowPages], r.table.maxTimestamp = current.maxTimestamp, current.maxTimestamp
-		r.nextPage++
+	if err != nil {
+		return err
 	}
-	return err
+	sample := pageTimestamp{r.nextPage, current.maxTimestamp}
+	r.window.recentMaxTimestamps[r.nextPage%lateWindowPages], r.table.maxTimestamp = current.maxTimestamp, current.maxTimestamp
+	switch r.nextPage++; {
+	case makeAddress(r.nextPage, 0) <= r.firstAddress:
+		r.sampler = timeSampler{current.maxTimestamp, r.nextPage}
+	case r.nextPage%samplePageCount == 0 || makeAddress(r.nextPage, 0) >= r.endAddress:
+		r.timePostings = r.sampler.appendSample(r.timePostings, sample)
+	}
+	return nil
 }
 
 // createWriter starts a run, unless that could fill the disk of the log.

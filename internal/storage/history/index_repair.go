@@ -9,10 +9,10 @@ import (
 )
 
 // indexRepair replaces an archived run that is incomplete or unreadable with one of the same pages and a higher level. It indexes the
-// segments again, and copies the run's catalog. Every replica that finds the fault does that, until the manifest has a result.
+// segments again, which the run's catalog or its copy names. Every replica that finds the fault does that, until the manifest has a result.
 type indexRepair struct {
 	replaced *run
-	catalog  [treeCount][]posting
+	segments []archivedSegment
 	rebuild  *indexRebuild
 	// job, once rebuild has finished, merges its runs into the archive.
 	job *indexJob
@@ -98,8 +98,8 @@ func (l *Log) continueIndexRepair(faulty *run) (hasAdvanced bool, err error) {
 	switch repair := archiver.repair; {
 	case repair == nil:
 		repair = &indexRepair{replaced: faulty, rebuild: newIndexRebuild(faulty.objects.firstAddress, faulty.endAddress)}
-		for _, index := range []Index{indexTime, indexSegment} {
-			if repair.catalog[index], err = faulty.readTree(index, l.makeArchivedBuffers(1)); err != nil {
+		if repair.segments, err = faulty.readSegments(l.makeArchivedBuffers(1)); err != nil {
+			if repair.segments, err = faulty.objects.loadCatalogCopy(err); err != nil {
 				return false, fmt.Errorf("read the catalog of its segments: %w", err)
 			}
 		}
@@ -109,7 +109,11 @@ func (l *Log) continueIndexRepair(faulty *run) (hasAdvanced bool, err error) {
 		err = repair.rebuild.runStep(l)
 	case repair.job == nil:
 		job := l.newIndexJob(faulty.objects.firstAddress, faulty.endAddress)
-		job.inputs, job.catalog, job.buffers = repair.rebuild.runs, repair.catalog, make([]byte, len(repair.rebuild.runs)*ioChunkBytes)
+		job.inputs, job.buffers = repair.rebuild.runs, make([]byte, len(repair.rebuild.runs)*ioChunkBytes)
+		job.catalog[indexTime] = repair.rebuild.timePostings
+		for _, segment := range repair.segments {
+			job.catalog[indexSegment] = segment.appendPostings(job.catalog[indexSegment])
+		}
 		// A delayed proposal may yet raise the replaced run to completeLevel.
 		job.output.level = max(faulty.level, completeLevel) + 1
 		job.createWriter(l, faulty.maxTimestamp)
@@ -120,21 +124,15 @@ func (l *Log) continueIndexRepair(faulty *run) (hasAdvanced bool, err error) {
 		if err = l.continueIndexJob(repair.job); err != nil || l.archive.IsRedundant {
 			break
 		}
-		// No operator has confirmed such a store, so the part may be in a mount point. The archive is the store that has the old run.
-		if err = faulty.readNodes(make([]byte, faulty.nodeBytes), faulty.trees[indexSegment].firstNode); err != nil {
+		// No operator has confirmed such a store, so the part may be in a mount point. The archive is the store that has the old catalog.
+		if err = faulty.readNodes(make([]byte, faulty.nodeBytes), faulty.trees[indexSegment].firstNode); isObjectFault(err) {
+			_, err = faulty.objects.readCatalogCopy()
+		}
+		if err != nil {
 			repair.job = nil
 		}
 	}
 	return true, err
-}
-
-// readTree returns all postings of index. It uses buffer, and not the cache.
-func (r *run) readTree(index Index, buffer []byte) (postings []posting, _ error) {
-	iterator := runIterator{run: r, nextNode: r.trees[index].firstNode, endNode: r.trees[index].endNode, buffer: buffer}
-	for iterator.readNext() {
-		postings = append(postings, iterator.current)
-	}
-	return postings, iterator.err
 }
 
 // selectRepairProposal returns the output of the repair, or a run of current that has passed its check with completeLevel, or nil.

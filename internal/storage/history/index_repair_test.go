@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // rewriteAsEarlierRelease merges all archived runs into one of level 0. That lacks the postings from the end of the second run
@@ -231,26 +229,4 @@ func TestGapThatAnEarlierReleaseHasFetchedIsRebuiltWithoutAnArchive(t *testing.T
 		f.node.PowerOff()
 		f.start()
 	}
-}
-
-func TestKnownIssueRunWithoutItsCatalogIsNotRebuilt(t *testing.T) {
-	store := newMemoryStore()
-	replicas := newAgedReplicaSet(t, store)
-	f := replicas[0]
-	maps.DeleteFunc(store.objects, func(name string, _ []byte) bool {
-		return strings.HasPrefix(name, f.log.version.archived[0].objects.namePrefix)
-	})
-	replicas.restart(f)
-	scanHistory := func() error {
-		view := f.log.NewView()
-		defer view.Close()
-		return view.Scan(0, math.MaxInt64, func(Entry) error { return nil })
-	}
-	if err := scanHistory(); !errors.Is(err, errMissingObject) {
-		t.Fatalf("Scan returned %v, expected errMissingObject", err)
-	}
-	if err := replicas.drainArchives(); !errors.Is(err, errMissingObject) {
-		t.Fatalf("the archive returned %v, expected a report of the missing object", err)
-	}
-	knownissue.ExpectFailure(t, scanHistory())
 }

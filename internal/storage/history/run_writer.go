@@ -25,6 +25,8 @@ type runWriter struct {
 	output    []byte
 	nodeCount uint32
 	err       error
+	// segmentPostings has those of indexSegment, for the copy of an archived run's catalog.
+	segmentPostings []posting
 
 	index Index
 	// leaf and branches are the unfinished nodes of the current tree, without their headers.
@@ -60,6 +62,8 @@ func (w *runWriter) addPosting(added posting) {
 	if w.index == indexRequest {
 		w.requests.addKey(added.key)
 		w.filter.keyCount += added.key / unorderedRequestBit
+	} else if w.index == indexSegment {
+		w.segmentPostings = append(w.segmentPostings, added)
 	}
 	w.leafBytes += putVarintPair(w.leaf[w.leafBytes:], added.key-w.base.key, encodeZigzag(int64(added.address-w.base.address)))
 	w.last, w.base = added, added
