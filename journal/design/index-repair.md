@@ -72,7 +72,7 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 
 ## Open
 
-- A UUIDv7 in a gap counts as new until the repair if its time is later than the run's last record. Refusing those would refuse all new actions. `TestKnownIssueFutureRequestIDInAGapIsTakenForNew` shows it.
+- A UUIDv7 in a gap counts as new until the repair if its time is [within a minute of the present](../bugs/future-request-id-in-a-gap.md).
 - The check of a fetched run knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
 - A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. No query needs it meanwhile.
 - Requests that have executed twice stay so.

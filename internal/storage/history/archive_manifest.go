@@ -168,11 +168,11 @@ func (l *Log) mergeOwnManifest(proposal ArchiveManifest) (needsCheckpoint bool) 
 	}
 	previous := l.getArchiveManifest()
 	merged := previous.merge(proposal, l.tail.pageNumber)
-	l.setArchiveManifest(merged)
 	isRepair := proposal.HasRuns() && proposal.runs[0].level > completeLevel && previous.acceptsRun(proposal.runs[0])
 	if isRepair {
-		l.recentRequests.forgetKeys(proposal.runs[0].requests.maxOrderedKey)
+		l.noteRequestKeys(proposal.runs[0].requests.maxOrderedKey)
 	}
+	l.setArchiveManifest(merged)
 	if err := l.checkDroppedSegments(); err != nil {
 		l.reportDamage(fmt.Errorf("history %s: %w", l.directory.path, err))
 	}

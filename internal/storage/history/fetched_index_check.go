@@ -119,7 +119,7 @@ func (c *fetchedIndexCheck) runStep(l *Log, current *version) (isFinished bool, 
 	err = l.changeArchiveFiles(func() error {
 		rebuilt := c.rebuild.runs
 		for _, added := range rebuilt {
-			l.recentRequests.forgetKeys(added.requests.maxOrderedKey)
+			l.noteRequestKeys(added.requests.maxOrderedKey)
 		}
 		var unlisted []*run
 		l.updateVersion(func(next *version) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // Releases up to 57a4dd7e could store an archived run that lacks the postings from the end of an earlier run up to a later address.
@@ -19,6 +20,9 @@ const (
 	completeLevel = 1
 	// checkedSegmentsPerStep bounds one step of a check, unless Archive.MaxConcurrentCallCount is higher.
 	checkedSegmentsPerStep = 16
+	// currentRequestTolerance is how far the time of a UUIDv7 may be from the wall time, if it is to count as new beside a gap. It
+	// covers the retries of a call and a client's clock error.
+	currentRequestTolerance = time.Minute
 )
 
 // isKnownComplete reports whether the archived run listed has the postings of all its records.
@@ -202,16 +206,21 @@ func (v *version) mayHaveFetchedGap(first *run) bool {
 	})
 }
 
-// mayLackRequest reports whether the request key may belong in the gap of a run, whose filters then prove nothing.
-func (v *version) mayLackRequest(key uint64) bool {
-	return v.incompleteRun != nil && (key >= unorderedRequestBit || key < getFirstFutureKey(v.incompleteRun.maxTimestamp))
+// mayLackRequest reports whether the request key may belong in the gap of a run, whose filters then prove nothing. A gap can have
+// a UUIDv7 of any time, from a wrong clock or a raw hash. But a refusal of those from about the wall time now would stop the shard.
+func (v *version) mayLackRequest(key uint64, now int64) bool {
+	if v.incompleteRun == nil {
+		return false
+	}
+	isCurrent := getFirstFutureKey(now-int64(currentRequestTolerance)) <= key && key < getFirstFutureKey(now+int64(currentRequestTolerance))
+	return !isCurrent || key < getFirstFutureKey(v.incompleteRun.maxTimestamp)
 }
 
 // checkGap returns an error if the search of key needs the version's incompleteRun. The apply queue gets none: it has to reach the
 // same result on all replicas, and to go on to apply the repair.
 func (v *View) checkGap(index Index, key uint64, minTimestamp int64) error {
 	incomplete := v.version.incompleteRun
-	if incomplete == nil || v.waitsForArchive || incomplete.maxTimestamp < minTimestamp || index == indexRequest && !v.version.mayLackRequest(key) {
+	if incomplete == nil || v.waitsForArchive || incomplete.maxTimestamp < minTimestamp || index == indexRequest && !v.version.mayLackRequest(key, v.log.runtime.WallTime()) {
 		return nil
 	}
 	return v.version.newIncompleteRunError()

@@ -43,19 +43,11 @@ func (f *fixture) findWrongAbsence(log *Log, lost *meridianv1.TransactionRecord)
 	return nil
 }
 
-// isFromTheFuture reports whether the request ID of record is a UUIDv7 whose time is later than timestamp.
-func isFromTheFuture(record *meridianv1.TransactionRecord, timestamp int64) bool {
-	key := makeRequestKey(record.Actor, record.RequestId)
-	return getFirstFutureKey(timestamp) <= key && key < unorderedRequestBit
-}
-
 // assertGapIsRefused also asserts that a new UUIDv7 needs no lookup.
 func (f *fixture) assertGapIsRefused(log *Log, lost []*meridianv1.TransactionRecord) {
 	f.t.Helper()
 	for _, record := range lost {
-		if !isFromTheFuture(record, record.Timestamp) {
-			requireNoError(f.t, f.findWrongAbsence(log, record))
-		}
+		requireNoError(f.t, f.findWrongAbsence(log, record))
 	}
 	now := f.timestamp + int64(time.Second)
 	if _, mayLog := log.ScreenRequest(lost[0].Actor, command.RequestID(f.makeRequestID(now)), now); !mayLog {
@@ -228,18 +220,67 @@ func TestRunThatCannotBeRebuiltHoldsBackNoOtherRepair(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFutureRequestIDInAGapIsTakenForNew(t *testing.T) {
-	replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
-	replicas.grow(2, 400)
-	f := replicas[0]
-	future := f.makeRecord()
-	future.RequestId, future.Fingerprint, future.Result = f.makeRequestID(f.timestamp+int64(time.Hour)), 1, &meridianv1.ActionResult{}
-	f.records = append(f.records, future)
-	f.log.Append(future)
-	replicas.grow(3, 400)
-	if lost := replicas.rewriteAsEarlierRelease(60); !slices.Contains(lost, future) {
+// newGapWithFutureRequest returns a replica whose index lacks a request with a UUIDv7 that is an hour ahead of all records.
+func newGapWithFutureRequest(t *testing.T) (*fixture, *meridianv1.TransactionRecord) {
+	// makeGap appends the same records each time. Only that at futureIndex has an ID that is ahead.
+	makeGap := func(futureIndex int) (*fixture, []*meridianv1.TransactionRecord) {
+		replicas := newReplicaSet(t, newMemoryStore(), 8<<10)
+		f := replicas[0]
+		for index := range 2000 {
+			record := f.makeRecord()
+			if futureID := f.makeRequestID(f.timestamp + int64(time.Hour)); index == futureIndex {
+				record.RequestId = futureID
+			}
+			f.records = append(f.records, record)
+			if f.log.Append(record); index%400 == 399 {
+				requireNoError(t, replicas.drainArchives())
+			}
+		}
+		return f, replicas.rewriteAsEarlierRelease(60)
+	}
+	f, lost := makeGap(-1)
+	futureIndex := slices.Index(f.records, lost[len(lost)/2])
+	if f, lost = makeGap(futureIndex); !slices.Contains(lost, f.records[futureIndex]) {
 		t.Fatal("the gap lacks the record with the future request ID")
 	}
+	return f, f.records[futureIndex]
+}
+
+// setWallTime also sets the time of the fixture's next record.
+func (f *fixture) setWallTime(now int64) {
+	f.timestamp = now
+	f.node.JumpClock(time.Duration(now - f.process.WallTime()))
+}
+
+func TestFutureRequestIDInAGapIsNeverTakenForNew(t *testing.T) {
+	for _, isMerged := range []bool{false, true} {
+		f, future := newGapWithFutureRequest(t)
+		log, requestID, lastTimestamp := f.log, command.RequestID(future.RequestId), f.timestamp
+		if isMerged {
+			f.options.Archive.logs.Clear()
+			log = f.openMergedLog()
+		}
+		for _, elapsed := range []time.Duration{0, 58 * time.Minute, 62 * time.Minute, 1000 * time.Hour} {
+			f.setWallTime(lastTimestamp + int64(elapsed))
+			f.assertGapIsRefused(log, []*meridianv1.TransactionRecord{future})
+		}
+		f.setWallTime(lastTimestamp + int64(time.Hour))
+		f.advanceArchiveUntil(func() bool {
+			proposal, _ := log.ProposeArchiveManifest()
+			log.MergeArchiveManifest(proposal)
+			return log.FindMissingHistory() == nil
+		})
+		_, mayLog := log.ScreenRequest(future.Actor, requestID, f.timestamp)
+		if found := log.FindRequest(future.Actor, requestID); mayLog || !isOnlyRecord(found, future) {
+			t.Errorf("isMerged %t: after the repair, mayLog is %t and FindRequest returned %v, expected false and the record", isMerged, mayLog, found)
+		}
+	}
+}
+
+// Nothing but the gap's pages tells such a repeat from a new action.
+func TestLimitRepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew(t *testing.T) {
+	f, future := newGapWithFutureRequest(t)
+	f.setWallTime(f.timestamp + int64(time.Hour))
 	knownissue.ExpectFailure(t, f.findWrongAbsence(f.log, future))
 }
 

@@ -40,17 +40,19 @@ const maxSpareBufferCount = 16
 // Methods run on the apply queue unless their comment says otherwise.
 type Log struct {
 	// id is unique among the logs that have used cache.
-	id               uint64
-	ancestry         ancestry
-	runtime          platform.Runtime
-	directory        directory
-	cache            *Cache
-	segments         segmentReader
-	memtableCapacity int
-	bufferPageCount  uint64
-	isClosed         atomic.Bool
-	lastRunNumber    atomic.Uint64
-	maintenance      *pacing.Budget
+	id       uint64
+	ancestry ancestry
+	// maxPredecessorKey is the highest time-ordered request key in ancestry.predecessors.
+	maxPredecessorKey atomic.Uint64
+	runtime           platform.Runtime
+	directory         directory
+	cache             *Cache
+	segments          segmentReader
+	memtableCapacity  int
+	bufferPageCount   uint64
+	isClosed          atomic.Bool
+	lastRunNumber     atomic.Uint64
+	maintenance       *pacing.Budget
 	// viewCount is the number of open views, which is incremented under mutex. spareBuffers are in none of them.
 	viewCount       atomic.Int32
 	spareBuffers    chan *pageBuffer

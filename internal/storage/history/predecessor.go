@@ -76,8 +76,6 @@ type ancestry struct {
 	minTimestamp int64
 	// predecessors has the highest generation first, and then the lowest slots.
 	predecessors []*predecessor
-	// maxPredecessorKey is the highest time-ordered request key in them.
-	maxPredecessorKey uint64
 	// successor is nil, except in a predecessor, where it is the log that receives the records.
 	successor      *Log
 	laterPageCount uint64
@@ -118,10 +116,18 @@ func (l *Log) restorePredecessors(options Options, opened state, names map[strin
 				maxKey = max(maxKey, request.key)
 			}
 		}
-		l.ancestry.maxPredecessorKey = max(l.ancestry.maxPredecessorKey, maxKey)
+		closed.noteRequestKeys(maxKey)
 	}
-	l.recentRequests.forgetKeys(l.ancestry.maxPredecessorKey)
 	return nil
+}
+
+// noteRequestKeys notes that the log has time-ordered request keys up to maxKey that it has not appended since Open. It is safe on any goroutine.
+func (l *Log) noteRequestKeys(maxKey uint64) {
+	l.recentRequests.forgetKeys(maxKey)
+	if successor := l.ancestry.successor; successor != nil {
+		successor.recentRequests.forgetKeys(maxKey)
+		raiseKey(&successor.maxPredecessorKey, maxKey)
+	}
 }
 
 // writeLastRun starts to write the memtable of a predecessor, if it has postings.
@@ -168,6 +174,13 @@ func (l *Log) getLocalSegmentCount() uint64 {
 	return localCount - min(localCount, laterPageCount/l.segments.pagesPerSegment)
 }
 
+// mayPredecessorsLackRequest is version.mayLackRequest for those that have slot. It is safe on any goroutine.
+func (l *Log) mayPredecessorsLackRequest(slot command.Slot, key uint64, now int64) bool {
+	return slices.ContainsFunc(l.ancestry.predecessors, func(listed *predecessor) bool {
+		return listed.opened.slots.Contains(slot) && listed.log.publishedVersion.Load().mayLackRequest(key, now)
+	})
+}
+
 // mayPredecessorsHaveRequest reports, from memory alone, whether one that has slot may have the request key. It is safe on any goroutine.
 func (l *Log) mayPredecessorsHaveRequest(slot command.Slot, key uint64) bool {
 	return slices.ContainsFunc(l.ancestry.predecessors, func(listed *predecessor) bool {
@@ -177,9 +190,6 @@ func (l *Log) mayPredecessorsHaveRequest(slot command.Slot, key uint64) bool {
 		current := listed.log.publishedVersion.Load()
 		if len(current.memtables) != 1 {
 			// The last run is being written, or the log is closed.
-			return true
-		}
-		if current.mayLackRequest(key) {
 			return true
 		}
 		if key >= unorderedRequestBit {

@@ -107,9 +107,11 @@ func (r *recentRequests) isRemembered(key uint64) bool {
 }
 
 // forgetKeys notes that the time-ordered keys up to maxKey may be in no generation. It is safe on any goroutine.
-func (r *recentRequests) forgetKeys(maxKey uint64) {
-	for previous := r.maxForgottenKey.Load(); previous < maxKey && !r.maxForgottenKey.CompareAndSwap(previous, maxKey); {
-		previous = r.maxForgottenKey.Load()
+func (r *recentRequests) forgetKeys(maxKey uint64) { raiseKey(&r.maxForgottenKey, maxKey) }
+
+func raiseKey(raised *atomic.Uint64, key uint64) {
+	for previous := raised.Load(); previous < key && !raised.CompareAndSwap(previous, key); {
+		previous = raised.Load()
 	}
 }
 

@@ -133,7 +133,11 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 		return lookup, mayLog
 	}
 	key := makeRequestKey(actor, requestID[:])
-	if l.ancestry.maxPredecessorKey < key && key < unorderedRequestBit {
+	// A repair raises maxPredecessorKey before it closes the gap, so the gaps are checked first.
+	if l.mayPredecessorsLackRequest(command.AccountSlot(actor), key, now) {
+		return nil, false
+	}
+	if l.maxPredecessorKey.Load() < key && key < unorderedRequestBit {
 		return lookup, true
 	}
 	if l.mayPredecessorsHaveRequest(command.AccountSlot(actor), key) {
@@ -145,7 +149,7 @@ func (l *Log) ScreenRequest(actor uint64, requestID command.RequestID, now int64
 
 func (l *Log) screenOwnRecords(actor uint64, requestID command.RequestID, now int64) (lookup *RequestLookup, mayLog bool) {
 	current := l.publishedVersion.Load()
-	if current.incompleteRun != nil && current.mayLackRequest(makeRequestKey(actor, requestID[:])) {
+	if current.incompleteRun != nil && current.mayLackRequest(makeRequestKey(actor, requestID[:]), now) {
 		return nil, false
 	}
 	if current.getFirstAddress(len(current.runs)) < current.droppableAddress {
