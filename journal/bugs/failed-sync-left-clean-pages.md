@@ -25,6 +25,23 @@ The replay then reads what the disk has, and drops the frame like a torn one. No
 
 **Cost.** One sync and one `fadvise` for each segment at a start. Without direct I/O, a restart reads the log from the disk instead of the cache. Neither was measured.
 
-**Limit.** The kernel does not evict a page that another process has mapped. The fix was tested on the simulated disk, not on a failing device.
-
 **Tests.** `TestFrameOfAFailedSyncDoesNotCountAsDurable`, and the planted bug `replay-pages-of-failed-sync`.
+
+## A mapped page stayed in the cache
+
+**Found by** the same review. The kernel does not evict a page that a process has mapped, such as a scanner's or a backup agent's.
+
+**Reproduced** on Linux 7.3, with ext4 on a loop device whose backing store was full. A write's sync failed, the page was mapped, and the store got space again. `ReadDurableFile` then returned the 4,096 bytes, and after a remount the disk had none of them.
+With the fix it had all. That run called the function, and not a whole node.
+
+**Fix.** After the eviction, `mincore` says whether a page has stayed. If so, a synced copy of what was read replaces the file, so no acknowledged frame is overwritten. It covers the file of lineages too.
+
+| Option | Why not |
+|---|---|
+| Refuse to start | A reader that merely runs at that moment would stop the node |
+| Read with direct I/O | The fault needs a file system without it |
+| Copy at each start | A node must restart on a full disk |
+
+**Cost.** The check took 20 µs for 64 MiB, and none of 300 unmapped files on ext4 was copied. If pages stay and the disk is also full, the node does not start, and names both causes. tmpfs is exempt, since its pages always stay.
+
+**Tests.** `TestMappedFrameOfAFailedSyncIsMadeDurable` on the simulated disk, and `TestFileWithAMappedPageIsReplacedByACopy` with a real mapping.

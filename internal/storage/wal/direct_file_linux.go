@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"os"
+	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -43,7 +45,34 @@ func evictSystemPages(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return nil
 	}
-	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return os.NewSyscallError("fadvise", err)
+	}
+	if hasCachedPages(file) {
+		return ErrPagesInUse
+	}
+	return nil
+}
+
+// hasCachedPages reports whether the page cache has a page of file, unless that is the file's only storage. A file that cannot be
+// mapped here cannot be by another process either.
+func hasCachedPages(file vfs.File) bool {
+	var system unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &system) == nil && (uint32(system.Type) == unix.TMPFS_MAGIC || uint32(system.Type) == unix.RAMFS_MAGIC) {
+		return false
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return true
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_NONE, unix.MAP_PRIVATE)
+	if err != nil {
+		return false
+	}
+	defer unix.Munmap(mapping) //nolint:errcheck // It fails only for another argument than a mapping.
+	pages := make([]byte, (len(mapping)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&pages[0])))
+	return errno == 0 && slices.ContainsFunc(pages, func(page byte) bool { return page&1 != 0 })
 }
 
 func (d systemDevice) ReadBlocks(blocks []byte, offset int64) (int, error) {

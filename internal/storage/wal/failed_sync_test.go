@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The frame of the failed sync stays readable in the page cache, and a later sync does not write it.
@@ -36,6 +38,37 @@ func TestFrameOfAFailedSyncDoesNotCountAsDurable(t *testing.T) {
 			l.writeFrames(2)
 			l.expectRecordsAfterRestart(slices.Clone(l.records))
 		}
+	}
+}
+
+// mappedFS has files whose pages cannot be evicted.
+type mappedFS struct{ vfs.FS }
+
+type mappedFile struct{ vfs.File }
+
+func (m mappedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := m.FS.Open(path, options...)
+	return mappedFile{file}, err
+}
+
+func (mappedFile) EvictCachedPages() error { return ErrPagesInUse }
+
+func TestMappedFrameOfAFailedSyncIsMadeDurable(t *testing.T) {
+	for frameCount := range testSegmentBytes/BlockBytes + 1 {
+		l := newTestLog(t, 1)
+		l.node.OnExit = nil
+		l.writeFrames(frameCount)
+		l.node.Disk().FailNextSync(func(path string) bool {
+			return strings.HasSuffix(path, segmentSuffix) && l.node.Disk().HasUnsyncedFile(path)
+		})
+		if l.writeFrames(1); l.node.Process() != nil {
+			t.Fatalf("%d frames: the node runs after a failed sync", frameCount)
+		}
+		l.wrapFS = func(files vfs.FS) vfs.FS { return mappedFS{files} }
+		l.mustOpen()
+		l.environment.RunFor(50 * time.Millisecond)
+		l.writeFrames(2)
+		l.expectRecordsAfterRestart(slices.Clone(l.records))
 	}
 }
 

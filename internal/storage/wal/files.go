@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -43,24 +44,74 @@ func CreateDirectory(files vfs.FS, directory string) error {
 	return nil
 }
 
-// PageEvicter drops the clean pages of an open file from the page cache. If a file of Options.FS implements it, the log uses
-// that in place of the system call.
+// ErrPagesInUse reports that some pages of a file have stayed in the page cache, as they do while a process has mapped them.
+var ErrPagesInUse = errors.New("another process uses the file's cached pages")
+
+// PageEvicter drops the clean pages of an open file from the page cache, or returns ErrPagesInUse. If a file of Options.FS
+// implements it, the log uses that in place of the system calls.
 type PageEvicter interface{ EvictCachedPages() error }
 
-// ReadDurableFile returns the content that path will have after a power loss, in buffer if that is large enough.
+// ReadDurableFile returns the content that path will have after a power loss, in buffer if that is large enough. No other
+// call may write to the directory of path meanwhile.
 //
 // A killed process may have left a write unsynced, so the file is synced. A process whose sync failed leaves worse: Linux marks
-// those pages clean, so that reads return them and every later sync succeeds without writing them. They are evicted. Writing the log's
-// last frame again would be no remedy, because a power loss could then tear a frame that was acknowledged.
+// those pages clean, so that reads return them and every later sync succeeds without writing them. They are evicted, and if some stay,
+// a copy replaces the file. Writing the log's last frame again would be no remedy, because a power loss could then tear a frame
+// that was acknowledged.
 func ReadDurableFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
 	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(file.SyncData(), evictCachedPages(file), file.Close()); err != nil {
+	syncError, evictionError := file.SyncData(), evictCachedPages(file)
+	needsCopy := errors.Is(evictionError, ErrPagesInUse)
+	if needsCopy {
+		evictionError = nil
+	}
+	if err := errors.Join(syncError, evictionError, file.Close()); err != nil {
 		return nil, err
 	}
-	return readFile(files, path, buffer, math.MaxInt64)
+	content, err := readFile(files, path, buffer, math.MaxInt64)
+	if err != nil || !needsCopy {
+		return content, err
+	}
+	err = createFile(files, path, func(file vfs.File) error {
+		// A write may change its argument.
+		_, err := file.Write(slices.Clone(content))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w, which may not be on the disk; end that process, or allow a copy of the file: %w", path, ErrPagesInUse, err)
+	}
+	return content, nil
+}
+
+// createFile atomically and durably creates path with the contents that write produces.
+func createFile(files vfs.FS, path string, write func(vfs.File) error) error {
+	directory := files.PathDir(path)
+	temporaryPath := files.PathJoin(directory, temporaryFileName)
+	file, err := files.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, files.Remove(temporaryPath))
+	}
+	if err := files.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectoryOnce(files, directory)
+}
+
+// syncDirectoryOnce returns an error that does not wrap the cause, so that a failed sync is never retried.
+func syncDirectoryOnce(files vfs.FS, directory string) error {
+	if err := SyncDirectory(files, directory); err != nil {
+		return errors.New("sync directory: " + err.Error())
+	}
+	return nil
 }
 
 func evictCachedPages(file vfs.File) error {

@@ -22,6 +22,8 @@ const (
 
 // testLog is a log on a simulated node. records and locations hold what was replayed or acknowledged.
 type testLog struct {
+	// wrapFS, if it is not nil, changes the file system of each later Open.
+	wrapFS func(vfs.FS) vfs.FS
 	*Log
 	t           *testing.T
 	environment *environment.Environment
@@ -47,8 +49,12 @@ func (l *testLog) open() (err error) {
 	l.node.Kill()
 	process := l.node.Start()
 	l.records, l.locations, l.unconfirmed = nil, nil, nil
+	files := process.FS()
+	if l.wrapFS != nil {
+		files = l.wrapFS(files)
+	}
 	l.Log, err = Open(Options{
-		FS: process.FS(), Directory: testDirectory, Runtime: process, SegmentBytes: testSegmentBytes,
+		FS: files, Directory: testDirectory, Runtime: process, SegmentBytes: testSegmentBytes,
 		Replay: func(record []byte, location Location) error {
 			l.records, l.locations = append(l.records, string(record)), append(l.locations, location)
 			return nil

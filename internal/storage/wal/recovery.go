@@ -112,7 +112,7 @@ func (l *Log) raiseFormatVersion() error {
 
 func (l *Log) writeFormatFile(version, salt uint64) error {
 	data := codec.AppendFixed64(codec.AppendFixed64(nil, version), salt)
-	return l.segments.createFile(l.options.FS.PathJoin(l.options.Directory, formatFileName), func(file vfs.File) error {
+	return createFile(l.options.FS, l.options.FS.PathJoin(l.options.Directory, formatFileName), func(file vfs.File) error {
 		_, err := file.Write(codec.AppendFixed64(data, xxh3.Hash(data)))
 		return err
 	})

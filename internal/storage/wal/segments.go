@@ -181,7 +181,7 @@ func (p *segmentPool) isGrowingFast() bool {
 }
 
 func (p *segmentPool) createSegment() error {
-	err := p.createFile(p.getPath(p.last+1), func(file vfs.File) error {
+	err := createFile(p.options.FS, p.getPath(p.last+1), func(file vfs.File) error {
 		if p.isGrowingFast() {
 			if err := allocateFile(file, p.options.SegmentBytes); !errors.Is(err, errors.ErrUnsupported) {
 				return err
@@ -208,30 +208,6 @@ func (p *segmentPool) addSegment() {
 	p.last++
 }
 
-// createFile atomically and durably creates path with the contents that write produces.
-func (p *segmentPool) createFile(path string, write func(vfs.File) error) error {
-	files := p.options.FS
-	temporaryPath := files.PathJoin(p.options.Directory, temporaryFileName)
-	file, err := files.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, files.Remove(temporaryPath))
-	}
-	if err := files.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return p.syncDirectory()
-}
-
-// syncDirectory returns an error that does not wrap the cause, so that a failed sync is never retried.
 func (p *segmentPool) syncDirectory() error {
-	if err := SyncDirectory(p.options.FS, p.options.Directory); err != nil {
-		return errors.New("sync directory: " + err.Error())
-	}
-	return nil
+	return syncDirectoryOnce(p.options.FS, p.options.Directory)
 }

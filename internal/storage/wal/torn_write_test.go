@@ -132,7 +132,7 @@ func createVersion1Log(t *testing.T, files vfs.FS, frameCount int, damagedIndex 
 	segment[damagedIndex*sectorBytes+frameHeaderBytes]++
 	options := Options{FS: files, Directory: testDirectory}
 	log := &Log{options: options, segments: &segmentPool{options: options}}
-	err := errors.Join(CreateDirectory(files, testDirectory), log.writeFormatFile(1, salt), log.segments.createFile(log.segments.getPath(1), func(file vfs.File) error {
+	err := errors.Join(CreateDirectory(files, testDirectory), log.writeFormatFile(1, salt), createFile(log.options.FS, log.segments.getPath(1), func(file vfs.File) error {
 		_, err := file.Write(segment)
 		return err
 	}))

@@ -487,8 +487,8 @@
   expected_violation: "has lost synced log frames"
   target: replica
   file: internal/storage/wal/files.go
-  original: "file.SyncData(), evictCachedPages(file), "
-  mutated: "file.SyncData(), "
+  original: "file.SyncData(), evictCachedPages(file)"
+  mutated: "file.SyncData(), error(nil)"
 - name: switch-before-all-have-stored
   test: TestSwitchWaitsUntilEveryNodeHasStoredTheVersion
   file: internal/cluster/topology/upgrade.go
