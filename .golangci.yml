@@ -84,6 +84,7 @@ linters:
             - cmp$
             - container/heap$
             - encoding/binary$
+            - encoding/json$
             - errors$
             - fmt$
             - iter$

@@ -1,4 +1,4 @@
-# A new catalog could block the delivery of a contract (open)
+# A new catalog could block the delivery of a contract
 
 **Found by** an independent tester (a model).
 
@@ -8,9 +8,20 @@
 
 **A fix of the job that was undone.** The SDKs read the catalog with each job, and split its outputs to `max_stack`. That made [reading a job wait for another shard and copy the catalog](job-read-needed-the-catalog.md).
 
-**Still open.** A job whose output is above `max_stack` or no longer listed waits for a catalog that allows it. A package with bound goods can be delivered only by an operator, and an offer of bound goods can still be accepted.
+**Fix.** The step at which the player pays stores an [exemption](../../docs/catalog.md#contracts) on one item, in cluster version 8. A job's start checks its outputs against the catalog, so that a job which the
+present catalog forbids no longer burns its inputs, and stores them on the contract. An acceptance stores the contract's ID on the package. The exemption is the attributes of the item's entry for its contents version, so the existing code
+ends it when the contents change or the item leaves. The ledger knows the steps by their kinds, which all three SDKs and their earlier releases send, so no builder changed.
 
-These options were considered, and none was built:
+- **No way around the catalog.** Whatever a forged step achieves, the same instance could have done without it: mint the outputs when the catalog allowed them, or leave the goods in the escrow, which it must be allowed to draw on in both steps.
+  A delivery's move must be its first operation, since an earlier one could fill the package, and the package must be one unit, since a merge into it changes no contents.
+- **Only the contract's shard knows a job's exemption**, so it checks the delivery's mints for the other shards. Shards switch versions at different times. With a rule by each shard's own entry, a new shard would have left that check to an old one, which does not make it.
+  So the coordinator sets a flag in the command, and the others follow that.
+
+**Cost.** A job's start decodes its JSON once, or twice with a catalog, on the escrow's shard. The ledger now depends on four kinds and on `Terms.Outputs`.
+
+**Still open.** A job that was started, or a package that was accepted, before the switch has no exemption. Nothing stored tells it from a forged one.
+
+These options were rejected:
 
 | Option | Why not |
 |---|---|
@@ -20,8 +31,10 @@ These options were considered, and none was built:
 | Keep a courier's goods in the escrow | The courier could no longer lose or steal them, which is the purpose of the collateral |
 | Refund the collateral for an unopened package | The issuer would lose the goods instead |
 | Let bound items enter an escrow | They could then leave it for any account |
-| Let a sealed package pass in a delivery | This is the likely fix. The ledger must learn that the package came from that escrow, which needs a new rule under a new cluster version |
+| Split a delivery's mints to `max_stack`, as a settlement does | It would not help a type that is no longer listed, or an output of over 1,000 stacks |
+| Trust the terms in any item's attributes, and guard each write of such terms | It would cover the jobs from before the switch, and with them any that were forged then |
 | Let any unopened container pass, which needs no new state | A container of bound loot from a wreck is unopened too, and could then be passed on for ever |
 | Execute a contract's last step under the catalog of its previous step | This would cover jobs too. Each shard would have to keep old catalogs, and the courier's shard would need the escrow's vote before its own |
 
-**Test.** `TestKnownIssueCatalogBlocksTheDeliveryOfAContract` shows the open cases and their remedies.
+**Tests.** `TestStricterCatalogStrandsNoContract` on real nodes. `TestJobMintsExactlyTheOutputsThatItsStartAllowed`, `TestCourierDeliversOnlyTheUnchangedPackageOfItsContract` and `TestPackageFromALeasedAccountHasNoExemption` forge steps,
+and `TestShardsOfAJobAgreeAcrossEntryVersions` crosses the switch. The conformance tests require the same requests of all three SDKs. `TestKnownIssueCatalogBlocksAContractFromBeforeTheUpgrade` shows what remains.

@@ -6,6 +6,6 @@
 
 **Cause.** To [deliver a job after a lower `max_stack`](catalog-stranded-contracts.md), each SDK sent `get_catalog` with every read of a job that has an output of several units. It retried that for the whole timeout, and each contract kept all rules.
 
-**Fix.** The change was undone in all three SDKs, so a contract's read needs only its escrow again. The earlier bug is open again. It is the smaller one: it needs a stricter catalog, and another catalog ends it with nothing lost.
+**Fix.** The change was undone in all three SDKs, so a contract's read needs only its escrow again. The earlier bug was later fixed in the ledger.
 
 **Test.** The conformance test `TestReadOfAJobNeedsOnlyItsEscrow` fails with that change in each SDK.

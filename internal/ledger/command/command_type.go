@@ -5,7 +5,8 @@ type Type uint8
 
 // The command types. Each has an entry in typeDescriptors.
 const (
-	// TypeTransaction uses Kind, Reason, Metadata, Operations, TimeWindow and IDs (the related accounts).
+	// TypeTransaction uses Kind, Reason, Metadata, Operations, TimeWindow, IDs (the related accounts) and, from EntryVersion9 on,
+	// Flag (see GetContractStep), which Fingerprint does not cover.
 	TypeTransaction Type = 1
 	// TypeCheckout uses IDs (items), Flag (all items) and Number (the epoch to replace).
 	TypeCheckout Type = 2

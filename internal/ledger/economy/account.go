@@ -32,7 +32,7 @@ const (
 	// firstOrderKey plus the command.BookID of a global book has an order ID in Low.
 	firstOrderKey = 1<<63 + 3<<32
 	lastOrderKey  = firstOrderKey + 1<<32 - 1
-	// contentsKey has an item ID in Low and its contents version in Version.
+	// contentsKey has an item ID in Low, its contents version in Version, and any exemption in Attributes.
 	contentsKey = lastOrderKey + 1
 	// drawLocationsKey has command.DrawLocations in Attributes.
 	drawLocationsKey = contentsKey + 1

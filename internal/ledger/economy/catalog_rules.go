@@ -9,7 +9,8 @@ import (
 )
 
 // The catalog's rules are guards on what a command adds: a mint, a larger stack, new contents, a new owner or a new order. None
-// refuses burns, splits, cancellations or settlements, so a stricter version leaves a way out of every existing state.
+// refuses burns, splits, cancellations or settlements, so a stricter version leaves a way out of every existing state. For a
+// contract, that takes an exemption (catalog_exemptions.go).
 
 // SetCatalog selects the rules for the evaluations that follow. Plans that are reserved still commit.
 func (e *Economy) SetCatalog(rules *catalog.Rules) { e.rules = rules }
@@ -36,13 +37,17 @@ func (v *evaluator) checkCatalog() *meridianv1.Error {
 	return nil
 }
 
-func (v *evaluator) checkStepRules() (err *meridianv1.Error) {
+func (v *evaluator) checkStepRules() *meridianv1.Error {
+	contractStep := v.command.GetContractStep()
+	err := v.checkJobOutputs(contractStep)
 	for index := 0; index < len(v.plan.steps) && err == nil; index++ {
 		planned := &v.plan.steps[index]
 		operation, item := &v.command.Operations[planned.operation], &planned.item
 		switch planned.effectType {
 		case meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED:
-			err = v.checkNewStack(operation.Account, item.Type, item.Quantity)
+			if contractStep != command.StepJobDelivery {
+				err = v.checkNewStack(operation.Account, item.Type, item.Quantity)
+			}
 		case meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED:
 			if !v.economy.rules.FindCurrencyRule(operation.Asset).IsDefined {
 				err = v.newCurrencyError(meridianv1.Code_CODE_UNDEFINED_TYPE, operation.Account, operation.Asset, "is not defined")
@@ -68,6 +73,9 @@ func (v *evaluator) checkStepRules() (err *meridianv1.Error) {
 
 func (v *evaluator) checkShipment(sent *step) *meridianv1.Error {
 	cargo := v.plan.vote.findShipment(sent.operation)
+	if v.hasPackageExemption(sent, cargo) {
+		return nil
+	}
 	for index := range cargo {
 		// What arrives in this transaction is checked by its first sender.
 		if item := &cargo[index].Item; item.ID&placeholderBit == 0 {

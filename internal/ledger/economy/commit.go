@@ -99,6 +99,7 @@ func (m *committer) commitOperations(votes *vote) {
 	for index := range m.plan.steps {
 		m.commitStep(&m.plan.steps[index], votes)
 	}
+	m.commitExemption()
 }
 
 func (m *committer) commitWallets() {

@@ -6,8 +6,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 )
 
-// This file maintains meridianv1.Item.ContentsVersion. Only a value above firstContentsVersion is stored, in
-// the account's index, and it is deleted when the item leaves the account.
+// This file maintains meridianv1.Item.ContentsVersion. Only a value above firstContentsVersion, or one with an exemption
+// (catalog_exemptions.go), is stored, in the account's index. It is deleted when the item leaves the account.
 //
 // Increments commute, so plans that change the contents of one container do not wait for each other. They
 // conflict with the plans that check its contents version, and with those that change the container itself.

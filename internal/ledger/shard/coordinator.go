@@ -13,6 +13,7 @@ import (
 
 // startTransaction begins a new attempt of the command in f, with this shard as its coordinator.
 func (t *transactionProtocol) startTransaction(f *fragment) {
+	t.markContractStep(f)
 	if t.routeTransaction(f); t.startUnknownCheckout(f) {
 		return
 	}

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // startCatalogScenario has a cluster of its own, since a catalog applies to all accounts.
@@ -33,31 +31,23 @@ func (s *scenario) startFinishedJob(owner player, quantity int64) (newDelivery f
 	}
 }
 
-func TestKnownIssueCatalogBlocksTheDeliveryOfAContract(t *testing.T) {
+func TestStricterCatalogStrandsNoContract(t *testing.T) {
 	s := startCatalogScenario(t)
-	// expectBlocked passes while the delivery gets code.
-	expectBlocked := func(sender player, delivery *meridianv1.Request, code meridianv1.Code, subject string) {
-		var violation error
-		if s.expectCode(sender.session, delivery, code, codeOK).GetError() != nil {
-			violation = errors.New("a catalog prevents the delivery of " + subject)
-		}
-		knownissue.ExpectFailure(t, violation)
-	}
 	issuer, courier, owner := s.createPlayer(100), s.createPlayer(100), s.createPlayer(0)
-	accepted := s.acceptShipment(courier, s.offerShipment(issuer, s.createEscrow(), time.Now().Add(time.Hour)))
-	newJobDelivery := s.startFinishedJob(owner, 50)
+	escrow, deadline := s.createEscrow(), time.Now().Add(time.Hour)
+	accepted, open := s.acceptShipment(courier, s.offerShipment(issuer, escrow, deadline)), s.offerShipment(issuer, escrow, deadline)
+	newUnlistedDelivery, newOversizedDelivery := s.startFinishedJob(owner, 50), s.startFinishedJob(owner, 50)
 	s.publishRules(1)
-	expectBlocked(owner, newJobDelivery(), meridianv1.Code_CODE_UNDEFINED_TYPE, "a job whose output is no longer listed")
+	s.commit(owner.session, newUnlistedDelivery())
 	s.publishRules(2, &meridianv1.ItemTypeRule{Type: s.commodity, MaxStack: 20, Transferable: new(false)})
-	expectBlocked(owner, newJobDelivery(), meridianv1.Code_CODE_STACK_LIMIT_EXCEEDED, "a job whose output exceeds max_stack")
-	expectBlocked(courier, s.newDelivery(courier, accepted), meridianv1.Code_CODE_NOT_TRANSFERABLE, "a package whose goods have become bound")
+	s.commit(owner.session, newOversizedDelivery())
+	s.expectHoldings(owner.Party, 0, 100)
+	s.commit(courier.session, s.newDelivery(courier, accepted))
+	s.commit(courier.session, s.newDelivery(courier, s.acceptShipment(courier, open)))
+	s.expectHoldings(courier.Party, 120, 0)
 
-	// These are the documented remedies.
-	delivery := s.newDelivery(player{Party: client.Party{Account: courier.Account}}, accepted)
-	s.commit(courier.session, client.NewRelease(courier.Party))
-	s.commit(s.dialLedger("operator", client.Options{}), delivery)
-	s.expectHoldings(courier.Party, 110, 0)
-	s.publishRules(3, &meridianv1.ItemTypeRule{Type: s.commodity})
-	s.commit(owner.session, newJobDelivery())
-	s.expectHoldings(owner.Party, 0, 50)
+	// The catalog applies to what follows, and to a new job before it burns its inputs.
+	s.expectCode(issuer.session, newMove(issuer.Party, accepted.Terms.Shipment.PackageID, getTopLevel(courier.Party)), meridianv1.Code_CODE_NOT_TRANSFERABLE)
+	craft := client.Craft{Outputs: []client.Stack{{Type: s.commodity, Quantity: 21}}}
+	s.expectCode(owner.session, s.getRequest(contract.NewJobStart(owner.Party, escrow, craft, deadline)), meridianv1.Code_CODE_STACK_LIMIT_EXCEEDED)
 }
