@@ -3,7 +3,7 @@
 //
 // A contract is an item in a shared account, the Escrow. Its attributes hold its terms, and it contains its goods, so the
 // game needs no other store. Each step requires the item unchanged since it was read, and the last step burns it.
-// Of two steps that race, one is therefore rejected: with code 403 or 406, unless its own account fails a guard too.
+// Of two steps that race, one is therefore rejected, with code 403 or 406.
 package contract
 
 import (

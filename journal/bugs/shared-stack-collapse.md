@@ -15,6 +15,6 @@ after a decline, and whenever the actor failed a guard. Each vote reserved the s
 | 20% | 89 | 54 | 6 |
 | All | 92 | 92 | 1 |
 
-**Cost.** The late contract step is a known issue again.
+**Cost.** The late contract step was a known issue again, until it got a fix that reserves nothing.
 
 **Test.** `TestWaitsOnSharedStackWithItemPreconditionDoNotAccumulate`.

@@ -6,7 +6,7 @@ type Type uint8
 // The command types. Each has an entry in typeDescriptors.
 const (
 	// TypeTransaction uses Kind, Reason, Metadata, Operations, TimeWindow, IDs (the related accounts) and, from EntryVersion9 on,
-	// Flag (see GetContractStep), which Fingerprint does not cover.
+	// Flag (see GetContractStep), and Payload and Number in a recheck of package shard. Its coordinator sets those three.
 	TypeTransaction Type = 1
 	// TypeCheckout uses IDs (items), Flag (all items) and Number (the epoch to replace).
 	TypeCheckout Type = 2

@@ -49,6 +49,15 @@ func (t *transactionProtocol) startAttempt(f *fragment) {
 	t.queueFragment(f)
 }
 
+// replaceAttempt discards the released attempt ended, and returns a fragment of the command encoded with the same callers.
+func (t *transactionProtocol) replaceAttempt(ended *fragment, encoded []byte) *fragment {
+	f := t.fragments.allocateFragment(len(encoded))
+	_ = f.decode(encoded) // This shard has decoded or encoded these bytes.
+	f.waiter, f.joiners = ended.waiter, ended.joiners
+	t.discardFragment(ended)
+	return f
+}
+
 // routeTransaction finds the local legs of f, its participants and the shard of its book.
 func (t *transactionProtocol) routeTransaction(f *fragment) {
 	t.selectLocalLegs(f)
@@ -206,7 +215,12 @@ func (t *transactionProtocol) abortTransaction(f *fragment, timestamp int64, ref
 	for _, p := range f.participants {
 		t.sendMessage(p.shard, t.beginMessage(messageAbort, f.id, 0))
 	}
-	t.release(f)
+	if t.release(f); needsRecheck(f, refusal) {
+		t.prepareRecheck(f, timestamp, refusal)
+		return
+	} else if isRecheck(&f.command) && isOtherRejection(refusal.Code) {
+		timestamp, refusal = int64(f.command.Number), t.decodeFirstRejection(&f.command)
+	}
 	if f.command.Type.IsAction() && isFinal(refusal.Code) {
 		t.requests.storeRejection(&f.command, f.id, timestamp, refusal)
 	} else if isRetryable(refusal.Code) {

@@ -54,6 +54,8 @@ func (t *transactionProtocol) checkGuards(f *fragment) (economy.Verdict, *meridi
 			return economy.VerdictNo, refusal
 		}
 		return t.economy.Evaluate(&f.command, f.plan)
+	case isRecheck(&f.command):
+		return t.evaluateRecheck(f)
 	case f.command.HasMoveLimit && f.command.Type == command.TypeTransaction:
 		return t.moveBudget.evaluateLimitedMove(f)
 	case !f.isBarrier():

@@ -184,17 +184,12 @@ func (t *transactionProtocol) handleOutcome(f *fragment, timestamp int64, reader
 
 // handleDecline replaces the attempt declined with one that is ordered on both shards.
 func (t *transactionProtocol) handleDecline(declined *fragment) {
-	f := t.fragments.allocateFragment(len(declined.encoded))
+	decliningShard := declined.decidingShard
 	t.release(declined)
-	_ = f.decode(declined.encoded) // These bytes have been decoded before.
-	f.waiter, f.joiners = declined.waiter, declined.joiners
-	if t.hasContentionRules() {
-		f.decidingShard = declined.decidingShard
-	}
-	t.discardFragment(declined)
+	f := t.replaceAttempt(declined, declined.encoded)
 	// After a split, the other accounts may be on other shards.
-	if t.routeTransaction(f); len(f.participants) != 1 || f.participants[0].shard != f.decidingShard {
-		f.decidingShard = 0
+	if t.routeTransaction(f); t.hasContentionRules() && len(f.participants) == 1 && f.participants[0].shard == decliningShard {
+		f.decidingShard = decliningShard
 	}
 	t.startAttempt(f)
 }

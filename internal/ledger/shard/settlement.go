@@ -46,7 +46,7 @@ func (s *settler) continueSettlements() {
 			}
 		}
 		s.startSettlement(s.settleAgain[index])
-		s.fragments.queues.EvaluateWoken()
+		s.transactions.evaluateWoken()
 	}
 	s.settleAgain = s.settleAgain[:0]
 }

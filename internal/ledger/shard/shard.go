@@ -227,13 +227,13 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	case c.Type.IsAction() || c.Type == command.TypeRead || c.Barrier == command.BarrierAccount:
 		f.waiter = waiter
 		s.transactions.startTransaction(f)
-		s.fragments.queues.EvaluateWoken()
+		s.transactions.evaluateWoken()
 		return
 	default:
 		s.applyControlCommand(c, waiter)
 	}
 	s.fragments.freeFragment(f)
-	s.fragments.queues.EvaluateWoken()
+	s.transactions.evaluateWoken()
 }
 
 // applyControlCommand executes a command that is not a transaction.
@@ -273,7 +273,7 @@ func (s *Shard) ApplyPacket(packet []byte) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	s.fragments.queues.EvaluateWoken()
+	s.transactions.evaluateWoken()
 	return err
 }
 

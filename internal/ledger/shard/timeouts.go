@@ -19,7 +19,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	for _, id := range s.fragments.listOldFragmentIDs() {
 		s.transactions.checkOldFragment(s.fragments.findFragment(id))
 	}
-	s.fragments.queues.EvaluateWoken()
+	s.transactions.evaluateWoken()
 	s.reads.failOverdueReads()
 	s.sessions.checkSessions()
 	s.fences.revokeStalledSessions()

@@ -37,6 +37,8 @@ type transactionProtocol struct {
 	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
 	maxHandoffWaitMs uint64
 	entryReads       entryReads
+	// preparedRechecks is empty between two inputs.
+	preparedRechecks []*fragment
 }
 
 // proposePosition gives a new fragment a position after every fragment that the shard knows of.
