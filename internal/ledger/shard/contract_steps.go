@@ -23,7 +23,9 @@ func (t *transactionProtocol) markContractStep(f *fragment) {
 }
 
 // isRecheck reports whether c has the first rejection in Payload, and its timestamp in Number.
-func isRecheck(c *command.Command) bool { return c.Type == command.TypeTransaction && len(c.Payload) > 0 }
+func isRecheck(c *command.Command) bool {
+	return c.Type == command.TypeTransaction && len(c.Payload) > 0
+}
 
 // isOtherRejection reports whether a guard has failed with a code that a changed contract does not cause.
 func isOtherRejection(code meridianv1.Code) bool {
