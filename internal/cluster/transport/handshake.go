@@ -19,6 +19,8 @@ const (
 	// Beyond maxHandshakeCount, a new connection replaces the oldest handshake once that has taken minHandshakeAge.
 	maxHandshakeCount = 2048
 	minHandshakeAge   = 500 * time.Millisecond
+	// maxUnauthenticatedCount includes the connections that wait for that.
+	maxUnauthenticatedCount = 8192
 	// When load reaches a large cluster, each node dials hundreds of others. Done all at once, the
 	// handshakes would compete for the CPU until they all time out. A dial to a silent node gives up its
 	// slot after maxDialSlotTime.
@@ -29,7 +31,10 @@ const (
 )
 
 func (t *Transport) acceptConnections() {
-	limiter := handshakes.Limiter{MinAge: minHandshakeAge, GetMaxCount: func() int { return min(maxHandshakeCount, handshakes.GetDescriptorLimit()/16+1) }}
+	limiter := handshakes.Limiter{
+		MinAge: minHandshakeAge, MaxActiveCount: maxHandshakeCount,
+		GetMaxCount: func() int { return min(maxUnauthenticatedCount, handshakes.GetDescriptorLimit()/16+1) },
+	}
 	for t.ctx.Err() == nil {
 		socket, err := t.options.Listener.Accept()
 		if err != nil {
@@ -39,21 +44,23 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
-		release := limiter.AddConnection(func() { socket.Close() }).Release
-		started := t.startGoroutine(func() {
-			connection, err := t.acceptConnection(socket)
-			release()
-			if err != nil {
+		limiter.AddConnection(socket.RemoteAddr(), func() { socket.Close() }, func(handshake *handshakes.Handshake) {
+			if !t.startGoroutine(func() { t.serveAcceptedSocket(socket, handshake) }) {
+				handshake.Release(false)
 				socket.Close()
-				t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
-				return
 			}
-			connection.run()
 		})
-		if !started {
-			socket.Close()
-		}
 	}
+}
+
+func (t *Transport) serveAcceptedSocket(socket net.Conn, handshake *handshakes.Handshake) {
+	connection, err := t.acceptConnection(socket)
+	if handshake.Release(err == nil); err != nil {
+		socket.Close()
+		t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
+		return
+	}
+	connection.run()
 }
 
 func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {

@@ -23,7 +23,8 @@ const (
 	limitWarningInterval       = time.Minute
 
 	// These bound what connections take before their first valid token. The input has room for a handshake and maxHeaderBytes.
-	maxTokenlessConnectionCount = 1024
+	maxTokenlessConnectionCount = 8192
+	maxActiveTokenlessCount     = 1024
 	maxTokenlessInputBytes      = 128 << 10
 	maxTokenlessCallCount       = 128
 	minTokenlessConnectionAge   = 2 * time.Second
@@ -77,8 +78,9 @@ type clientConnection struct {
 	proxy     http.Handler
 }
 
-// trackConnection returns a connection that is closed with the gateway. It closes socket and returns nil if the gateway has too many.
-func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
+// trackConnection runs serve on a new goroutine once socket has its turn, with a connection that is closed with the gateway.
+// It closes socket if the gateway has too many.
+func (g *Gateway) trackConnection(socket net.Conn, serve func(*clientConnection)) {
 	if limit := computeConnectionLimit(); g.counters.connectionCount.Load() >= int64(limit) {
 		_ = socket.Close()
 		if now := g.options.Runtime.MonotonicTime(); int64(now) >= g.counters.nextLimitWarningTime.Load() {
@@ -86,7 +88,7 @@ func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
 			g.options.Logger.Warn("refusing client connections: raise the limit on open files, or add nodes",
 				"connection_limit", limit, "open_file_limit", handshakes.GetDescriptorLimit())
 		}
-		return nil
+		return
 	}
 	g.counters.connectionCount.Add(1)
 	ctx, cancel := context.WithCancel(g.socketLifetime)
@@ -102,13 +104,14 @@ func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
 			_ = c.Close()
 		}
 	}
-	c.handshake = g.tokenlessConnections.AddConnection(closeIfTokenless)
-	c.tokenTimer = time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
-	context.AfterFunc(c.tokenWait, func() {
-		c.tokenTimer.Stop()
-		c.handshake.Release()
+	g.tokenlessConnections.AddConnection(socket.RemoteAddr(), closeIfTokenless, func(handshake *handshakes.Handshake) {
+		c.handshake, c.tokenTimer = handshake, time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
+		context.AfterFunc(c.tokenWait, func() {
+			c.tokenTimer.Stop()
+			handshake.Release(c.hasToken.Load())
+		})
+		go serve(c)
 	})
-	return c
 }
 
 // acceptToken records that c has presented a valid token of credential.

@@ -146,7 +146,9 @@ func New(options Options) *Gateway {
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancelCause(context.Background())
 	g.socketLifetime, g.closeSockets = context.WithCancel(context.Background())
-	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, MinSilence: minClientHelloWait, GetMaxCount: computeTokenlessConnectionLimit}
+	g.tokenlessConnections = handshakes.Limiter{
+		MinAge: minTokenlessConnectionAge, MinSilence: minClientHelloWait, MaxActiveCount: maxActiveTokenlessCount, GetMaxCount: computeTokenlessConnectionLimit,
+	}
 	g.admission = admission.NewController(admission.Options{
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: options.ProcessorCount,
 		Budgets: options.Budgets, Seed: rand.Uint64(), RecoveryTime: options.RecoveryTime,

@@ -47,9 +47,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			if tracked := g.trackConnection(socket); tracked != nil {
-				go g.dispatchConnection(tracked, grpcListener, httpListener)
-			}
+			g.trackConnection(socket, func(tracked *clientConnection) { g.dispatchConnection(tracked, grpcListener, httpListener) })
 		case g.lifetime.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
