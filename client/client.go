@@ -163,13 +163,13 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	c.expiryScanTime = min(c.expiryScanTime, added.deadline)
 	c.armTimer(now, min(now+c.getPingDelay(), added.deadline))
 	c.queueCall(added)
-	if kind == kindSession {
-		c.updateRenewalLink(added)
+	if tag = added.tag; added.isRenewal {
+		c.updateRenewalLink(tag)
 	}
 	if flush {
 		c.wakeWriter()
 	}
-	return added.tag, nil
+	return tag, nil
 }
 
 func (c *Client) isQueueFull(kind callKind) bool {

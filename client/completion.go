@@ -52,13 +52,12 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	now := c.getElapsedTime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	source.input.endFrame() // Until here a large frame is under way, so its link is not replaced before its calls end.
 	if c.link != source && (source.leader == nil || source.leader.link != source) {
 		return completions, ErrClosed
 	}
 	if source.receiveTime = now; len(batch) == 0 && source == c.link {
 		c.recordLiveness(now)
-	} else if source == c.link && c.renewalNode.link != nil {
-		c.hasTransferEnded = true
 	}
 	responses := wire.Scanner{Remaining: batch}
 	var window [responseWindowCount]peekedResponse
@@ -80,6 +79,9 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	}
 	if responses.Malformed {
 		return completions, fmt.Errorf("response batch: %w", wire.ErrMalformed)
+	}
+	if source == c.link {
+		c.promoteRenewalLink()
 	}
 	return completions, nil
 }
@@ -157,9 +159,6 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 	}
 	if class != classNoResult {
 		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
-		if answered.isRenewal {
-			c.hasTransferEnded = false
-		}
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }

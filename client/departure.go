@@ -5,7 +5,7 @@ import "time"
 const (
 	// retiredLinkInterval is the period at which a retired link is checked for calls.
 	retiredLinkInterval = 20 * time.Millisecond
-	// retiredLinkFactor multiplies Options.FailoverTimeout to give the longest life of a retired link.
+	// retiredLinkFactor multiplies Options.FailoverTimeout to give the life of a retired link after the last progress of a large response.
 	retiredLinkFactor = 20
 )
 
@@ -60,7 +60,7 @@ func (c *Client) closeIfUnused(retired *link, expiryTime time.Duration) {
 		}
 	}
 	if retired.input.hasAdvancedInFrame() {
-		retired.receiveTime = now
+		retired.receiveTime, expiryTime = now, now+retiredLinkFactor*c.options.FailoverTimeout
 	}
 	// A client may relocate for another reason just after its node has been paused or cut off.
 	silence, pingDelay := now-max(retired.receiveTime, oldestTime), c.getPingDelay()

@@ -91,7 +91,7 @@ func (c *Client) dialLeader(target *leader) {
 		dialed.cancel()
 	default:
 		target.link, dialed.leader = dialed, target
-		go c.runLink(dialed)
+		c.startLink(dialed)
 	}
 	c.dialNextLeader(now)
 }

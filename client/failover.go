@@ -94,7 +94,7 @@ func (c *Client) tryNextNode(ctx context.Context, minLinkAge time.Duration) {
 		return
 	}
 	address := c.link.address
-	if c.shouldKeepHomeLink() {
+	if c.hasLargeTransfer() {
 		if c.renewalNode.link != nil {
 			address = c.renewalNode.address
 		}
@@ -106,7 +106,7 @@ func (c *Client) tryNextNode(ctx context.Context, minLinkAge time.Duration) {
 
 // installProbedLink makes next the home link, unless a large transfer has begun there during the dial.
 func (c *Client) installProbedLink(next *link) {
-	if c.shouldKeepHomeLink() {
+	if c.hasLargeTransfer() {
 		c.replaceRenewalLink(next)
 	} else {
 		c.replaceLink(next)
@@ -115,19 +115,21 @@ func (c *Client) installProbedLink(next *link) {
 
 func (c *Client) startProbe(ctx context.Context, addresses []string, installLink func(*link)) {
 	c.isProbing = true
-	go c.probeAddresses(ctx, addresses, installLink)
+	go c.probeAddresses(ctx, c.link, addresses, installLink)
 }
 
-// probeAddresses passes a new link to installLink. It requires an answer to a ping, which a node gives only once it has caught up.
-func (c *Client) probeAddresses(ctx context.Context, addresses []string, installLink func(*link)) {
+// probeAddresses passes a new link to installLink, unless home has been replaced. It requires an answer to a ping, which a node gives only once it has caught up.
+func (c *Client) probeAddresses(ctx context.Context, home *link, addresses []string, installLink func(*link)) {
 	dialed, err := c.dialAnyAddress(ctx, addresses, outageDialStagger)
 	if err == nil {
 		err = dialed.exchangePing(c.getProbeTimeout())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isProbing = false; err == nil && !c.isClosed {
+	if c.isProbing = false; err == nil && c.link == home {
 		installLink(dialed)
+	} else if err == nil {
+		dialed.cancel()
 	}
 }
 
@@ -153,7 +155,7 @@ func (c *Client) replaceLink(next *link) {
 	}
 	c.link, c.linkTime = next, now
 	c.planRelocation()
-	c.hasTransferEnded = false
+	c.closeRenewalLink()
 	c.recordProgress(now)
 	c.setConnectError(nil)
 	if next == nil {
@@ -166,7 +168,7 @@ func (c *Client) replaceLink(next *link) {
 		c.armTimer(now, now) // For the calls that have joined the backlog.
 	}
 	c.resumeSubscriptions()
-	go c.runLink(next)
+	c.startLink(next)
 	next.wakeWriter()
 }
 
@@ -251,6 +253,9 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 // dialAnyAddress tries addresses in order, overlapping slow dials, and returns the first link. Its error
 // is a credential error only if a node of the cluster refused the token, or no node has ever passed verification.
 func (c *Client) dialAnyAddress(ctx context.Context, addresses []string, stagger time.Duration) (*link, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no other address is known")
+	}
 	type dialResult struct {
 		link *link
 		err  error

@@ -159,6 +159,7 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 
 func (c *Client) startFailover(now time.Duration, cause suspicion) {
 	c.suspicion, c.suspicionTime, c.recentSuspicionCount = cause, now, min(c.recentSuspicionCount+1, maxSuspicionShift)
+	c.rotation.ReportFailure(c.link.address)
 	addresses := c.book.listAfter(c.link.address)
 	if cause == suspicionSilent { // The fault may be in the TCP connection alone.
 		addresses = append(addresses, c.link.address)

@@ -11,8 +11,8 @@ import (
 // minFrameProgressBytes is more than the control frames that HTTP/2 and TLS send between two checks of a link.
 const minFrameProgressBytes = 512
 
-// minLargeFrameBytes is the received part of a frame from which it counts as a large transfer.
-const minLargeFrameBytes = 64 << 10
+// minLargeTransferBytes is the size of a request, or of the received part of a frame, from which it counts as a large transfer.
+const minLargeTransferBytes = 64 << 10
 
 // inputMonitor notices that a link is receiving a frame that takes long to arrive.
 type inputMonitor struct {
@@ -27,7 +27,9 @@ func (m *inputMonitor) endFrame() {
 	m.frameBytes.Store(0)
 }
 
-func (m *inputMonitor) hasLargePartialFrame() bool { return m.frameBytes.Load() >= minLargeFrameBytes }
+func (m *inputMonitor) hasLargePartialFrame() bool {
+	return m.frameBytes.Load() >= minLargeTransferBytes
+}
 
 func (m *inputMonitor) hasAdvancedInFrame() bool {
 	return m.unreportedBytes.Swap(0) >= minFrameProgressBytes

@@ -46,6 +46,8 @@ type link struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	wakeup   chan struct{}
+	// isRunning is set by startLink.
+	isRunning bool
 	// isPingDue makes the writer send an empty batch.
 	isPingDue atomic.Bool
 	// leader is nil for the home link. A direct link has its own sendQueue, under the client's mutex.
@@ -191,6 +193,14 @@ func (l *link) sendPing() {
 	l.wakeWriter()
 }
 
+// startLink does nothing for a link that already runs. The caller holds the client's mutex.
+func (c *Client) startLink(target *link) {
+	if !target.isRunning {
+		target.isRunning = true
+		go c.runLink(target)
+	}
+}
+
 // runLink sends batches until target is closed, unless an event loop takes it over. replaceLink wakes it for that.
 func (c *Client) runLink(target *link) {
 	if c.runOnEventLoop(target) {
@@ -305,7 +315,6 @@ func (c *Client) runReader(source *link) {
 
 // handleBatch runs the handlers of the calls that a response batch ends. It returns scratch for reuse.
 func (c *Client) handleBatch(source *link, batch []byte, scratch []completion) ([]completion, error) {
-	source.input.endFrame()
 	completions, err := c.matchResponses(source, batch, scratch[:0])
 	c.deliverResults(completions)
 	return completions, err

@@ -92,7 +92,7 @@ func (c *Client) planRelocation() {
 		return
 	}
 	if home.advice != nil && !c.options.DisableRouting {
-		c.book.advised, c.book.homeAddress = home.advice.Addresses, home.advice.OwnAddress
+		c.book.advised, c.book.homeAddress = joinAddresses(home.advice.Addresses), home.advice.OwnAddress
 		c.book.reachesAdvised = c.book.reachesAdvised || home.address == home.advice.OwnAddress
 	}
 	window := time.Duration(home.advice.GetMoveWithinMs()) * time.Millisecond

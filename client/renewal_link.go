@@ -9,46 +9,76 @@ const minCopyRetryDelay = 100 * time.Millisecond
 //
 // A renewal waits behind a large request or response on the home link, and replacing that link would restart the transfer.
 // So a second link carries a copy of each renewal. A copy does not change the state of its call, and any code but 2xx ends the call.
+// The second link becomes the home link when the transfer ends, before the next has made progress. The client thus leaves a
+// saturated link after one transfer, and loses no time if the next link is no faster (journal/bugs/consecutive-large-transfers.md).
 type renewalLinkState struct {
 	// renewalNode owns the link, which is read and closed like a direct link.
 	renewalNode leader
 	// renewalLinkTime is when the latest such link was opened.
 	renewalLinkTime time.Duration
-	// hasTransferEnded is set when the home link delivers responses while the renewal link is open.
-	// It is cleared when the home link answers a renewal in time, or is replaced.
-	hasTransferEnded bool
+	// uploadTag and uploadAttemptCount identify the one large request for which the change of node waits. uploadTag may be 0.
+	uploadTag          uint64
+	uploadAttemptCount int
 }
 
-// shouldKeepHomeLink reports whether a failed renewal moves only the renewals. A saturated link always has a transfer
-// in progress, so only one transfer may delay the change to another node.
-func (c *Client) shouldKeepHomeLink() bool {
-	return (!c.hasTransferEnded || !c.book.hasSeveral()) && c.hasLargeTransfer()
+// isUploading reports whether the home link owes the answer to a large request.
+func (c *call) isUploading() bool {
+	return c.state == stateSent && c.directLink == nil && len(c.request) >= minLargeTransferBytes
 }
 
-// hasLargeTransfer reports whether the home link has received part of a frame, or owes the first answer to a large request.
-// If the transfer stalls, checkLink replaces the link.
-func (c *Client) hasLargeTransfer() bool {
-	if c.link == nil {
-		return false
-	}
+// findOldestUpload returns nil if no call is uploading.
+func (c *Client) findOldestUpload() (oldest *call) {
 	for pending := range c.table.iteratePending {
-		if pending.state == stateSent && pending.directLink == nil && pending.lastResponse == nil && len(pending.request) >= fullBatchBytes {
-			return true
+		if pending.isUploading() && (oldest == nil || pending.submitTime < oldest.submitTime) {
+			oldest = pending
 		}
 	}
-	return c.link.input.hasLargePartialFrame()
+	return oldest
+}
+
+// hasLargeTransfer reports whether a large request or response is under way on the home link. If it stalls, checkLink replaces the link.
+func (c *Client) hasLargeTransfer() bool {
+	return c.link != nil && (c.link.input.hasLargePartialFrame() || c.findOldestUpload() != nil)
+}
+
+// selectUpload sets uploadTag, unless it is set or no call is uploading.
+func (c *Client) selectUpload() {
+	if c.uploadTag != 0 {
+		return
+	}
+	if oldest := c.findOldestUpload(); oldest != nil {
+		c.uploadTag, c.uploadAttemptCount = oldest.tag, oldest.attemptCount
+	}
+}
+
+// promoteRenewalLink makes the renewal link the home link, if the transfer that it was opened for has ended.
+func (c *Client) promoteRenewalLink() {
+	next := c.renewalNode.link
+	if next == nil || !c.book.hasSeveral() || c.link.input.hasLargePartialFrame() {
+		return
+	}
+	c.selectUpload()
+	if upload := c.table.findCall(c.uploadTag); upload != nil && upload.isUploading() && upload.attemptCount == c.uploadAttemptCount {
+		return
+	}
+	c.renewalNode, next.leader, next.sendQueue = leader{}, nil, nil
+	c.replaceLink(next)
 }
 
 func (c *Client) isRenewalLink(target *link) bool { return target.leader == &c.renewalNode }
 
 func (c *Client) replaceRenewalLink(next *link) {
+	if c.renewalNode.link == nil {
+		c.uploadTag = 0
+	}
+	c.selectUpload()
 	c.closeRenewalLink()
 	c.renewalNode, c.renewalLinkTime = leader{address: next.address, link: next}, c.getElapsedTime()
 	next.leader = &c.renewalNode
 	for pending := range c.table.iteratePending {
 		c.queueRenewalCopy(pending)
 	}
-	go c.runLink(next)
+	c.startLink(next)
 }
 
 func (c *Client) closeRenewalLink() {
@@ -57,12 +87,13 @@ func (c *Client) closeRenewalLink() {
 	}
 }
 
-// updateRenewalLink takes each new session call. It closes the renewal link if the transfer has ended.
-func (c *Client) updateRenewalLink(added *call) {
-	if c.renewalNode.link != nil && !c.shouldKeepHomeLink() {
+// updateRenewalLink takes each new renewal. A large request may have ended without a response, and a client with one address
+// has no use for the renewal link after the transfer.
+func (c *Client) updateRenewalLink(addedTag uint64) {
+	if c.promoteRenewalLink(); c.renewalNode.link != nil && !c.hasLargeTransfer() {
 		c.closeRenewalLink()
 	}
-	c.queueRenewalCopy(added)
+	c.queueRenewalCopy(c.table.findCall(addedTag))
 }
 
 // queueRenewalCopy does nothing unless pending is a renewal and the renewal link is open.

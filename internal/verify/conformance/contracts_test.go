@@ -63,6 +63,10 @@ var storedContracts = map[string]int{
 	`{"Kind":"job","Terms":{"Owner":18446744073709551614,"Outputs":null,"FinishTime":"0001-01-01T00:00:00Z"}}`:                                  2,
 	`{"Kind":"job","Terms":{"Owner":7,"Outputs":[{"Type":1,"Quantity":2,"Attributes":""}],"FinishTime":"9999-12-31T23:59:59.999999999-08:00"}}`: 2,
 	`{"Kind":"job","Terms":{"Owner":7,"FinishTime":"1500-01-01T00:00:00+14:00"}}`:                                                               2,
+	// These times have more digits than a time of C#, or lie at and beyond the end of a time of C++.
+	`{"Kind":"job","Terms":{"Owner":7,"FinishTime":"2031-01-01T00:00:00.123456789Z"}}`:           2,
+	`{"Kind":"job","Terms":{"Owner":7,"FinishTime":"2262-04-11T23:47:16.85477580Z"}}`:            2,
+	`{"Kind":"exchange","Terms":{"Issuer":7,"ExpireTime":"2031-01-01T00:00:00.00000009+01:00"}}`: 6,
 
 	``: 0, `[]`: 0, `{"Kind":"job"`: 0, "\xff": 0, `{"Kind":"auction","Terms":{}}`: 0, `{"Kind":1}`: 0, `{"Kind":"job","Terms":[]}`: 0,
 	`{"Kind":"job","Terms":{"Owner":-1}}`: 0, `{"Kind":"job","Terms":{"Owner":"7"}}`: 0, `{"Kind":"job","Terms":{"Owner":1.5}}`: 0,
@@ -95,6 +99,12 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 	}
 	compareSteps("a missing item", 1, 0)
 	c.checkCourierWithoutDeadline(t, d, escrow)
+	// An acceptance stores the terms again.
+	for _, deadline := range []string{"2031-01-01T00:00:00.123456789Z", "2031-01-01T00:00:00-05:30", "9999-01-01T00:00:00Z"} {
+		mint := client.NewLoot(escrow, makeStack(contractType, 1, `{"Kind":"courier","Terms":{"Issuer":7,"Deadline":"`+deadline+`","PackageType":4}}`))
+		inside := makeDestination(escrow.Account, mint.ReferToCreatedItem())
+		compareSteps(deadline, commit(mint.MintItem(makeStack(4, 1, ""), inside).MintItem(makeStack(1, 1, ""), inside), nil)[0], 3)
+	}
 
 	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}
 	ids := commit(client.NewLoot(issuer, makeStack(1, 2, ""), makeStack(3, 4, "")).MintMoney(issuer.Account, 1, 2).MintMoney(taker.Account, 1, 3), nil)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,11 +52,13 @@ type sdk struct {
 	command, exampleCommand, testCommand []string
 	// hasRouting is set if the SDK has that optional feature.
 	hasRouting, needsTLS12 bool
+	// maxDurationMs is the longest duration that its options accept.
+	maxDurationMs int
 }
 
 // listSDKs starts with the Go SDK.
 func listSDKs() []sdk {
-	sdks := []sdk{{name: "go", command: []string{os.Args[0], goDriverArgument}, hasRouting: true}}
+	sdks := []sdk{{name: "go", command: []string{os.Args[0], goDriverArgument}, hasRouting: true, maxDurationMs: math.MaxInt64 / int(time.Millisecond)}}
 	directory := os.Getenv("MERIDIAN_SDK_BUILD")
 	if directory == "" {
 		return sdks
@@ -63,13 +66,13 @@ func listSDKs() []sdk {
 	makeCommand := func(path string, runtime ...string) []string { return append(runtime, filepath.Join(directory, path)) }
 	newCSharpSDK := func(runtime string) sdk {
 		return sdk{
-			name: "csharp-" + runtime, needsTLS12: runtime == "mono",
+			name: "csharp-" + runtime, needsTLS12: runtime == "mono", maxDurationMs: math.MaxInt32,
 			command: makeCommand("csharp/Driver.dll", runtime), exampleCommand: makeCommand("csharp-example/GameServer.dll", runtime),
 			testCommand: append(makeCommand("csharp/Driver.dll", runtime), "--test"),
 		}
 	}
 	return append(sdks, newCSharpSDK("dotnet"), newCSharpSDK("mono"), sdk{
-		name: "cpp", hasRouting: true,
+		name: "cpp", hasRouting: true, maxDurationMs: math.MaxUint32,
 		command: makeCommand("cpp/meridian-driver"), exampleCommand: makeCommand("cpp-example/meridian-gameserver"),
 		testCommand: makeCommand("cpp/meridian-client-test"),
 	})

@@ -85,3 +85,15 @@ func TestFailoverTimeoutIsSixteenTimesAsLongAfterAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentConnectionIsReplacedIfItsAddressIsListedTwice(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 1)
+		c.credentials.Addresses = append(c.credentials.Addresses, c.nodes[0].address)
+		c.nodes[0].isSilent.Store(true)
+		connectDriver(t, tested, clientOptions{CredentialsPath: saveCredentials(t, c.credentials), FailoverTimeoutMs: 400}).submitRequest(newGrant(player))
+		if first := c.receiveAttempt(); c.receiveRetry(first, c.nodes[0]).stream == first.stream {
+			t.Error("the retry is on the silent connection, expected a new one")
+		}
+	})
+}

@@ -30,12 +30,16 @@ func (a *attempt) encodeLargeSuccess(byteCount int) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(batch, 1000, protowire.BytesType), make([]byte, byteCount))
 }
 
+func (a *attempt) encodeLargeFrame(byteCount int) []byte {
+	payload := a.encodeLargeSuccess(byteCount)
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(payload))), payload...)
+}
+
 // beginSuccess writes about byteCount bytes of a response, and then one byte at a time until finish writes the rest. Nothing else
 // may be sent on the connection meanwhile.
 func (a *attempt) beginSuccess(byteCount int) (finish func()) {
 	const withheldBytes, byteDelay = 8 << 10, 50 * time.Millisecond
-	payload := a.encodeLargeSuccess(byteCount + withheldBytes)
-	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload))), payload...)
+	frame := a.encodeLargeFrame(byteCount + withheldBytes)
 	_, err := a.connection.Write(frame[:byteCount])
 	ctx, cancel := context.WithCancel(a.node.cluster.t.Context())
 	var writer sync.WaitGroup
@@ -52,15 +56,17 @@ func (a *attempt) beginSuccess(byteCount int) (finish func()) {
 	}
 }
 
-// submitBehindFailingRenewals opens a session whose renewals get no answer, and returns callCount actions and their attempts.
-// Both nodes refuse new connections, so the client cannot move yet.
-func (c *scriptedCluster) submitBehindFailingRenewals(tested sdk, callCount int) (calls []pendingReply, attempts []*attempt) {
+// openSessionOnDownNodes returns a driver with a session. All nodes refuse new connections, so the client cannot move yet.
+func (c *scriptedCluster) openSessionOnDownNodes(tested sdk) *driver {
 	d := c.connectDriver(tested, clientOptions{RequestTimeoutMs: longTimeoutMs})
-	for _, node := range c.nodes {
-		node.isDown.Store(true)
-	}
+	c.setAllDown()
 	c.beginSession(d, message{TimeoutMs: 1000}).expectSuccess()
-	calls = d.submitTick(newGrants(player, callCount)...)
+	return d
+}
+
+// submitBehindFailingRenewals returns callCount actions of such a driver, and their attempts. Its renewals get no answer.
+func (c *scriptedCluster) submitBehindFailingRenewals(tested sdk, callCount int) (calls []pendingReply, attempts []*attempt) {
+	calls = c.openSessionOnDownNodes(tested).submitTick(newGrants(player, callCount)...)
 	waitUntil(c.t, "the actions", func() bool {
 		if received := c.receiveAttempt(); received.GetAction() != nil {
 			attempts = append(attempts, received)
@@ -96,15 +102,13 @@ func TestSmallPartialFrameDoesNotPreventNodeChange(t *testing.T) {
 
 func TestSecondLargeResponseDoesNotPreventNodeChange(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
-		// It exceeds the buffers of both sockets, so the client has received most of it when the write returns.
-		const byteCount = 24 << 20
 		c := startScriptedCluster(t, 2)
 		calls, attempts := c.submitBehindFailingRenewals(tested, 2)
-		finishFirst := attempts[0].beginSuccess(byteCount)
+		finishFirst := attempts[0].beginSuccess(largeResponseBytes)
 		c.nodes[1].isDown.Store(false)
 		waitUntil(t, "an attempt on the second node", func() bool { return c.receiveAttempt().node == c.nodes[1] })
 		finishFirst()
-		attempts[1].beginSuccess(byteCount)
+		attempts[1].beginSuccess(largeResponseBytes)
 		if count := calls[0].expectCommit().attemptCount; count != 1 {
 			t.Errorf("%d attempts of the first action, expected 1", count)
 		}

@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"cmp"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +16,8 @@ type proxy struct {
 	dropsRequests, dropsReplies atomic.Bool
 	// droppedByteCount counts both directions.
 	droppedByteCount atomic.Int64
-	// chunkDelay is the time.Duration that the proxy waits after each write of up to 32 KiB.
-	chunkDelay atomic.Int64
+	// chunkDelay is the time.Duration that the proxy waits after each write of up to maxChunkBytes, by default 32 KiB.
+	chunkDelay, maxChunkBytes atomic.Int64
 
 	mutex   sync.Mutex
 	sockets []net.Conn
@@ -58,13 +60,22 @@ func (p *proxy) copyBytes(destination, source net.Conn, isDropping *atomic.Bool)
 		if err == nil && isDropping.Load() {
 			p.droppedByteCount.Add(int64(length))
 		} else if err == nil {
-			_, err = destination.Write(buffer[:length])
-			time.Sleep(time.Duration(p.chunkDelay.Load()))
+			err = p.writeChunks(destination, buffer[:length])
 		}
 		if err != nil {
 			return
 		}
 	}
+}
+
+func (p *proxy) writeChunks(destination net.Conn, content []byte) error {
+	for chunk := range slices.Chunk(content, cmp.Or(int(p.maxChunkBytes.Load()), 32<<10)) {
+		if _, err := destination.Write(chunk); err != nil {
+			return err
+		}
+		time.Sleep(time.Duration(p.chunkDelay.Load()))
+	}
+	return nil
 }
 
 // closeConnections also ends the loss of bytes, which no TLS connection survives.

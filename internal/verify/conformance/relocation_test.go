@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -203,4 +204,61 @@ func TestUnknownFieldsAreIgnored(t *testing.T) {
 			t.Errorf("response {%v} after %d attempts, expected the timestamp 12 after 1", result.Response, result.attemptCount)
 		}
 	})
+}
+
+// Behind a load balancer, each advised address may cost a timeout.
+func TestRoundOfDialsHasOneAdvisedAddressUntilSuchAnAddressIsReached(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const roundCount = 4
+		c := startScriptedCluster(t, 1)
+		seed, advised := c.nodes[0], startPausedNodes(t, 6, math.MaxInt)
+		seed.address = startPausedNodes(t, 1, math.MaxInt).addresses[0]
+		seed.setAdvice(&meridianv1.NodeAdvice{Addresses: append([]string{seed.address}, advised.addresses...), MoveWithinMs: 100})
+		c.commitOn(connectDriver(t, tested, clientOptions{CredentialsPath: saveCredentials(t, c.credentials), FailoverTimeoutMs: longTimeoutMs}), seed)
+		seed.isDown.Store(true)
+		seed.closeConnections()
+		waitUntil(t, "rounds of dials", func() bool { return seed.connectionCount.Load() > roundCount })
+		// The first round starts with the advised address.
+		if advisedCount, seedCount := advised.dialTimes.countEvents(), int(seed.connectionCount.Load()); advisedCount == 0 || advisedCount > seedCount {
+			t.Errorf("%d dials of advised addresses and %d of the configured one, expected one of each in a round", advisedCount, seedCount)
+		}
+	})
+}
+
+// Nodes that all advertise the address of a load balancer repeat it in their advice.
+func TestOutageIsSurvivedIfTheAdviceHasNoOtherAddress(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isAlias, hasSession bool }{
+		"repeated": {}, "repeated with a session": {hasSession: true}, "alias": {isAlias: true}, "alias with a session": {isAlias: true, hasSession: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				const failoverTimeout = 200 * time.Millisecond
+				c := startScriptedCluster(t, 1)
+				node, dialed := c.nodes[0], c.nodes[0].address
+				if test.isAlias {
+					node.address = startPausedNodes(t, 1, math.MaxInt).addresses[0]
+				}
+				node.setAdvice(&meridianv1.NodeAdvice{Addresses: []string{node.address, dialed}, MoveWithinMs: 100})
+				d := connectDriver(t, tested, clientOptions{CredentialsPath: saveCredentials(t, c.credentials), FailoverTimeoutMs: int(failoverTimeout.Milliseconds())})
+				if test.hasSession {
+					opening := d.sendCommand(message{Name: "open_session", Account: scriptedSession.Location, TimeoutMs: 400})
+					waitUntil(t, "a session", func() bool {
+						for _, received := range c.collectAttempts(0) {
+							received.sendResponse(&meridianv1.Response{Session: &meridianv1.SessionResult{Session: scriptedSession}})
+						}
+						return len(opening.reply) > 0
+					})
+					opening.expectSuccess()
+				}
+				call := d.submitRequest(setTimeout(newGrant(player), time.Hour))
+				for endTime := time.Now().Add(12 * failoverTimeout); time.Now().Before(endTime); {
+					for _, received := range c.collectAttempts(10 * time.Millisecond) {
+						received.sendError(codeNoQuorum)
+					}
+				}
+				c.answerUntilResult(call)
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -152,15 +153,20 @@ func TestCallsStayOnTheFirstConnectionWhereRoutingCannotHelp(t *testing.T) {
 		options       clientOptions
 		roundTrip     time.Duration
 		isUnreachable bool
+		leaderCount   int
 	}{
 		"short round trip":   {roundTrip: 50 * time.Microsecond},
 		"unreachable leader": {roundTrip: slowRoundTrip, isUnreachable: true},
+		"65 leaders":         {roundTrip: slowRoundTrip, leaderCount: 65},
 		"disabled":           {roundTrip: slowRoundTrip, options: clientOptions{DisableRouting: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInParallel(t, func(t *testing.T, tested sdk) {
 				c, callCount := startRoutedCluster(t, tested, test.options, test.roundTrip), 0
 				c.leader.refusesToken.Store(test.isUnreachable)
+				if test.leaderCount > 0 {
+					c.setLeaders(test.roundTrip, slices.Repeat([]*scriptedNode{c.leader}, test.leaderCount)...)
+				}
 				c.commitUntil(player, func(received *attempt) bool {
 					if callCount++; received.node != c.home {
 						t.Fatal("an action bypassed the first connection")
@@ -174,3 +180,29 @@ func TestCallsStayOnTheFirstConnectionWhereRoutingCannotHelp(t *testing.T) {
 		})
 	}
 }
+
+func TestRoutesAreRequestedAfter32CallsAndEmptyOnesEndTheRouting(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startRoutedCluster(t, tested, clientOptions{}, slowRoundTrip)
+		for range 31 {
+			c.commitOn(c.driver, c.home)
+		}
+		if count := c.routeRequestCount.Load(); count > 0 {
+			t.Fatalf("%d requests for routes after 31 calls, expected none", count)
+		}
+		call, routed := c.commitUntilOn(c.leader)
+		if request := routed.batch.Requests[slices.IndexFunc(routed.batch.Requests, isGetRoutes)]; request.GetGetRoutes().KnownDigest != c.routes.Load().Digest {
+			t.Errorf("the leader got {%v}, expected the digest %d", request, c.routes.Load().Digest)
+		}
+		routed.sendSuccess()
+		call.expectCommit()
+		emptyTime := time.Now()
+		c.setLeaders(slowRoundTrip)
+		waitUntil(t, "the end of the connection to the leader", func() bool {
+			c.answerUntilResult(c.driver.submitRequest(newGrant(player)))
+			return !c.leader.closeTimes.findEventAfter(emptyTime).IsZero()
+		})
+	})
+}
+
+func isGetRoutes(request *meridianv1.Request) bool { return request.GetGetRoutes() != nil }

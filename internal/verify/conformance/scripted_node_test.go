@@ -33,6 +33,8 @@ type scriptedCluster struct {
 	credentials *client.Credentials
 	nodes       []*scriptedNode
 	attempts    chan *attempt
+	// token is the one that the nodes accept.
+	token atomic.Value
 	// routes answers GetRoutes, of which routeRequestCount is the number.
 	routes            atomic.Pointer[meridianv1.Routes]
 	routeRequestCount atomic.Int64
@@ -45,9 +47,12 @@ type scriptedNode struct {
 	// isSilent makes the node ignore pings. refusesToken makes it answer a token with code 102.
 	isSilent, refusesToken atomic.Bool
 	// isDown makes the node close each new connection. readMutex keeps it from reading further batches.
-	isDown                                  atomic.Bool
-	readMutex                               sync.RWMutex
-	pingCount, connectionCount, closedCount atomic.Int64
+	// greetingMutex keeps it from accepting a token.
+	isDown                                                 atomic.Bool
+	readMutex, greetingMutex                               sync.RWMutex
+	pingCount, connectionCount, greetingCount, closedCount atomic.Int64
+	// These get the time of each new connection, of each ping, answered or not, and of the end of each connection.
+	dialTimes, pingTimes, closeTimes eventTimes
 
 	// config is that of the node's next connection.
 	config atomic.Pointer[tls.Config]
@@ -62,12 +67,13 @@ type scriptedNode struct {
 // attempt is a request as a node received it.
 type attempt struct {
 	*meridianv1.Request
-	node        *scriptedNode
-	stream      wire.Stream
-	connection  *tls.Conn
-	batch       *meridianv1.RequestBatch
-	isDeferred  bool
-	receiveTime time.Time
+	node       *scriptedNode
+	stream     wire.Stream
+	connection *tls.Conn
+	batch      *meridianv1.RequestBatch
+	isDeferred bool
+	// connectionTime is when the node decided to serve the connection.
+	connectionTime, receiveTime time.Time
 }
 
 func startScriptedCluster(t *testing.T, nodeCount int) *scriptedCluster {
@@ -75,16 +81,22 @@ func startScriptedCluster(t *testing.T, nodeCount int) *scriptedCluster {
 	requireNoError(t, err)
 	c := &scriptedCluster{t: t, authority: authority, attempts: make(chan *attempt, maxAttemptCount)}
 	c.credentials = &client.Credentials{ClusterID: authority.ClusterID(), CACertificate: authority.CertificatePEM(), Token: "token"}
+	c.token.Store(c.credentials.Token)
 	for range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		requireNoError(t, err)
-		node := &scriptedNode{cluster: c, listener: listener, address: listener.Addr().String()}
-		c.nodes, c.credentials.Addresses = append(c.nodes, node), append(c.credentials.Addresses, node.address)
-		t.Cleanup(node.stopServing)
-		node.setAuthority(authority)
-		go node.acceptConnections()
+		c.addNode(listener)
 	}
 	return c
+}
+
+func (c *scriptedCluster) addNode(listener net.Listener) *scriptedNode {
+	node := &scriptedNode{cluster: c, listener: listener, address: listener.Addr().String()}
+	c.nodes, c.credentials.Addresses = append(c.nodes, node), append(c.credentials.Addresses, node.address)
+	c.t.Cleanup(node.stopServing)
+	node.setAuthority(c.authority)
+	go node.acceptConnections()
+	return node
 }
 
 // connectDriver returns a driver on the first node, which by default it never suspects.
@@ -102,7 +114,11 @@ func connectToPreferredNode(t *testing.T, tested sdk, options clientOptions) (d 
 	// If its handshake is slow, that of another node finishes first.
 	waitUntil(t, "a connection to the preferred address", func() bool {
 		d = connectDriver(t, tested, options)
-		return d.getAddress() == options.PreferredAddress
+		isPreferred := d.getAddress() == options.PreferredAddress
+		if !isPreferred {
+			d.runCommand(message{Name: "close"})
+		}
+		return isPreferred
 	})
 	return d
 }
@@ -151,6 +167,7 @@ func (n *scriptedNode) acceptConnections() {
 		if err != nil {
 			return
 		}
+		n.dialTimes.addEvent()
 		n.mutex.Lock()
 		n.sockets = append(n.sockets, socket)
 		n.mutex.Unlock()
@@ -160,25 +177,32 @@ func (n *scriptedNode) acceptConnections() {
 
 func (n *scriptedNode) serveConnection(connection *tls.Conn) {
 	defer n.closedCount.Add(1)
+	defer n.closeTimes.addEvent()
 	defer connection.Close()
 	if n.connectionCount.Add(1); n.isDown.Load() {
 		return
 	}
-	stream := wire.NewFramedStream(connection, wire.MaxRequestBatchBytes)
+	stream, connectionTime := wire.NewFramedStream(connection, wire.MaxRequestBatchBytes), time.Now()
 	token, err := stream.Receive()
 	if err != nil || wire.GetProtocol(connection.ConnectionState()) != wire.FramedProtocolWithUploadReports {
 		return
 	}
-	if n.refusesToken.Load() || string(token) != "token" {
+	if n.refusesToken.Load() || string(token) != n.cluster.token.Load() {
 		sendResponse(stream, &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAUTHENTICATED, Message: "the token is revoked"}})
 		return
 	}
-	for err = stream.Send(nil); err == nil; {
+	n.greetingCount.Add(1)
+	n.greetingMutex.RLock()
+	err = stream.Send(nil)
+	n.greetingMutex.RUnlock()
+	for err == nil {
 		var encoded []byte
-		encoded, err = stream.Receive()
+		if encoded, err = stream.Receive(); err == nil && len(encoded) == 0 {
+			n.pingTimes.addEvent()
+		}
 		n.readMutex.RLock()
 		if len(encoded) > 0 {
-			n.handleBatch(stream, connection, decodeProto[meridianv1.RequestBatch](encoded))
+			n.handleBatch(stream, connection, connectionTime, decodeProto[meridianv1.RequestBatch](encoded))
 		} else if err == nil && !n.isSilent.Load() {
 			n.pingCount.Add(1)
 			err = stream.Send(nil)
@@ -187,9 +211,9 @@ func (n *scriptedNode) serveConnection(connection *tls.Conn) {
 	}
 }
 
-func (n *scriptedNode) handleBatch(stream wire.Stream, connection *tls.Conn, batch *meridianv1.RequestBatch) {
+func (n *scriptedNode) handleBatch(stream wire.Stream, connection *tls.Conn, connectionTime time.Time, batch *meridianv1.RequestBatch) {
 	for index, request := range slices.Concat(batch.Requests, batch.DeferredRequests) {
-		switch received := (&attempt{request, n, stream, connection, batch, index >= len(batch.Requests), time.Now()}); {
+		switch received := (&attempt{request, n, stream, connection, batch, index >= len(batch.Requests), connectionTime, time.Now()}); {
 		case request.GetGetRoutes() != nil:
 			received.sendResponse(&meridianv1.Response{Routes: n.cluster.routes.Load()})
 			n.cluster.routeRequestCount.Add(1)

@@ -27,7 +27,7 @@ AddressBook::AddressBook(const Options& options)
 
 void AddressBook::apply_advice(const std::string& address, const v1::NodeAdvice& advice) {
   if (ignores_advice_) return;
-  advised_.assign(advice.addresses().begin(), advice.addresses().end());
+  advised_ = join_addresses({AddressList(advice.addresses().begin(), advice.addresses().end())});
   home_address_ = advice.own_address();
   reaches_advised_ = reaches_advised_ || address == advice.own_address();
 }

@@ -76,8 +76,9 @@ bool parse_time(const std::string& text, TimeBound& bound) {
   constexpr std::int64_t kMaxNanoseconds = std::numeric_limits<std::int64_t>::max(),
                          kMaxSeconds = kMaxNanoseconds / 1'000'000'000;
   const std::int64_t fraction = std::atoi((match.str(7) + "000000000").substr(0, 9).c_str());
-  bound.emplace(std::chrono::nanoseconds(seconds >= kMaxSeconds ? kMaxNanoseconds
-                                                                : std::max(seconds, -kMaxSeconds) * 1'000'000'000 + fraction));
+  const bool is_saturated = std::pair(seconds, fraction) > std::pair(kMaxSeconds, kMaxNanoseconds % 1'000'000'000);
+  bound.emplace(
+      std::chrono::nanoseconds(is_saturated ? kMaxNanoseconds : std::max(seconds, -kMaxSeconds) * 1'000'000'000 + fraction));
   return true;
 }
 
@@ -156,6 +157,12 @@ std::string internal::encode_terms(const Terms& terms) {
   stored["Kind"] = get_contract_kind(terms);
   stored["Terms"] = std::visit([](auto copy) { return encode_value(copy); }, terms);
   return stored.dump();
+}
+
+std::string internal::encode_shipment(const Contract& open, const Courier& terms) {
+  TermsJson changed = TermsJson::parse(encode_terms(terms));
+  changed["Terms"]["Deadline"] = TermsJson::parse(open.item.attributes())["Terms"]["Deadline"];
+  return changed.dump();
 }
 
 std::optional<Terms> Contract::get_terms() const {

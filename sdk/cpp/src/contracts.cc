@@ -218,7 +218,7 @@ Expected<Transaction> make_courier_acceptance(Party courier, const Contract& ope
     if (!terms.deadline) return make_contract_error(open, "has no deadline");
     terms.shipment = {courier.account, package_id, goods[0].id(), goods[0].version() + 1};
     Transaction acceptance = begin_step(courier, open, "courier_acceptance");
-    acceptance.require_time({}, terms.deadline).set_attributes(escrow, open.item.id(), internal::encode_terms(terms));
+    acceptance.require_time({}, terms.deadline).set_attributes(escrow, open.item.id(), internal::encode_shipment(open, terms));
     // Inside the contract, the package would put the goods one level deeper than the offer did.
     if (count_acceptance_operations(goods.size(), terms) <= kMaxOperationCount)
       acceptance.move_item(escrow, package_id, {escrow});

@@ -13,7 +13,7 @@ Dialer::Dialer(EventLoop& loop, Callback callback)
 void Dialer::start(Plan plan) {
   cancel();
   plan_ = std::move(plan);
-  timer_.set_deadline(Clock::now() + plan_.start_delay);
+  if (is_running()) timer_.set_deadline(Clock::now() + plan_.start_delay);
 }
 
 void Dialer::cancel() {
@@ -49,6 +49,7 @@ void Dialer::handle_frame(Connection& source, std::string_view payload) {
     if (response.tag() != 0) {
       source.node.advice = response.node_advice();
     } else if (get_code_class(response.error().code()) == CodeClass::kRefused) {
+      source.report_failure();
       return finish(nullptr, {"connect to " + source.get_address() + ": " + response.error().message(), true});
     } else {
       return handle_error(source, {response.error().message()});
@@ -67,6 +68,7 @@ void Dialer::handle_error(Connection& source, const ConnectionError& error) {
   if (last_error_.message.empty() || !error.is_credential_error) {
     last_error_ = {"connect to " + source.get_address() + ": " + error.message, error.is_credential_error};
   }
+  source.report_failure();
   dials_.erase(find_dial(source));
   if (!plan_.addresses.empty()) {
     dial_next_address();

@@ -25,7 +25,7 @@ class Dialer final : Connection::Listener {
   };
 
   struct Plan {
-    // Not empty.
+    // Without an address, nothing happens.
     std::vector<std::string> addresses;
     // How long a dial runs before the next starts beside it. It doubles each time.
     Duration stagger{};

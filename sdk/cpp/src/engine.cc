@@ -10,8 +10,8 @@ constexpr Duration kScanDelayPerCall = 10us;
 // Groups retries that are due at about the same time into one batch.
 constexpr Duration kMinMaintenanceDelay = 4ms;
 constexpr std::size_t kLargeBatchBytes = 32 << 10;
-// The received part of a frame from which it counts as a large transfer.
-constexpr std::size_t kMinLargeFrameBytes = 64 << 10;
+// The size of a request, or of the received part of a frame, from which it counts as a large transfer.
+constexpr std::size_t kMinLargeTransferBytes = 64 << 10;
 // The calls of a former home link wait at most this many failover timeouts.
 constexpr int kRetiredLinkFactor = 20;
 
@@ -24,6 +24,11 @@ std::shared_ptr<const v1::ResponseBatch> parse_batch(std::string_view payload) {
   v1::ResponseBatch* batch = v1::ResponseBatch::default_instance().New(arena.get());
   if (!batch->ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return nullptr;
   return {arena, batch};
+}
+
+// Returns whether the home link owes the answer to a large request.
+bool is_uploading(const Call& call) {
+  return call.state == CallState::kSent && !call.leader && call.result.encoded_request.size() >= kMinLargeTransferBytes;
 }
 
 }  // namespace
@@ -41,14 +46,18 @@ Engine::Engine(EventLoop& loop, const Options& options, Mailbox& mailbox, Observ
 
 void Engine::send_calls(CallList calls) {
   if (calls.empty()) return;
+  if (router_.has_renewal_link() && std::ranges::any_of(calls, &Call::is_renewal)) {
+    // A large request may have ended without a response, and a client with one address has no use for that link after the
+    // transfer.
+    promote_renewal_link();
+    if (router_.has_renewal_link() && !has_large_transfer()) router_.replace_renewal_link(nullptr);
+  }
   const Time now = Clock::now();
   if (table_.get_calls().empty()) {
     home_.end_idle_interval(now);
     arm_timer(now, home_.get_ping_time());
     expiry_scan_time_ = kNever;
   }
-  if (router_.has_renewal_link() && std::ranges::any_of(calls, &Call::is_renewal) && !should_keep_home_link())
-    router_.replace_renewal_link(nullptr);
   const bool has_stopped_call = std::ranges::any_of(calls, &Call::is_stopped);
   while (!calls.empty()) expiry_scan_time_ = std::min(expiry_scan_time_, table_.add_call(calls).deadline);
   if (has_stopped_call) {
@@ -102,35 +111,52 @@ void Engine::handle_partial_frame(Connection& source, std::size_t received_bytes
   source.expect_frame(failover_timeout_);
 }
 
-// A saturated link always has a transfer in progress, so only one may delay the change to another node. If it stalls, the failure
-// detector replaces the link.
-bool Engine::should_keep_home_link() { return (!has_transfer_ended_ || !home_.has_other_nodes()) && has_large_transfer(); }
+void Engine::try_next_node(Duration min_age) { home_.try_next_node(min_age, has_large_transfer(), router_.get_renewal_link()); }
 
-bool Engine::has_large_transfer() {
-  return partial_frame_bytes_ >= kMinLargeFrameBytes || std::ranges::any_of(table_.get_calls(), [](const Call& call) {
-           return call.state == CallState::kSent && !call.leader && call.result.encoded_request.size() >= kLargeBatchBytes;
-         });
+const Call* Engine::find_oldest_upload() {
+  const auto found = std::ranges::find_if(table_.get_calls(), is_uploading);
+  return found == table_.get_calls().end() ? nullptr : &*found;
+}
+
+// If the transfer stalls, the failure detector replaces the link.
+bool Engine::has_large_transfer() { return partial_frame_bytes_ >= kMinLargeTransferBytes || find_oldest_upload(); }
+
+void Engine::select_upload() {
+  if (const Call* oldest = upload_tag_ == 0 ? find_oldest_upload() : nullptr) {
+    upload_tag_ = oldest->tag;
+    upload_attempt_count_ = oldest->result.attempt_count;
+  }
 }
 
 bool Engine::take_renewal_link(std::unique_ptr<Connection>& dialed) {
-  if (!should_keep_home_link()) return false;
+  if (!has_large_transfer()) return false;
+  if (!router_.has_renewal_link()) upload_tag_ = 0;
+  select_upload();
   router_.replace_renewal_link(std::move(dialed));
   send_batch(Clock::now());
   return true;
 }
 
+// The renewal link becomes the home link when the transfer ends, before the next has made progress. The client thus leaves a
+// saturated link after one transfer, and loses no time if the next link is no faster.
+void Engine::promote_renewal_link() {
+  if (!router_.has_renewal_link() || !home_.has_other_nodes() || partial_frame_bytes_ >= kMinLargeTransferBytes) return;
+  select_upload();
+  const Call* upload = table_.find_call(upload_tag_);
+  if (upload && is_uploading(*upload) && upload->result.attempt_count == upload_attempt_count_) return;
+  home_.replace_connection(router_.replace_renewal_link(nullptr));
+}
+
 void Engine::handle_batch_fields(Connection& source, Leader* leader, const std::shared_ptr<const v1::ResponseBatch>& batch,
                                  Time now) {
   if (batch->is_busy()) router_.record_busy(now);
+  if (batch->is_stopping()) source.node.is_stopping = true;
   if (leader) {
     if (batch->is_stopping()) router_.suspend_leader(*leader, now);
     return;
   }
   if (const uint32_t timeout_ms = batch->min_failover_timeout_ms()) home_.set_min_timeout(std::chrono::milliseconds(timeout_ms));
-  if (batch->is_stopping()) {
-    source.node.is_stopping = true;
-    home_.plan_move();
-  }
+  if (batch->is_stopping()) home_.plan_move();
   for (const v1::NotificationBatch& notifications : batch->notifications())
     observer_.handle_notifications({batch, &notifications});
 }
@@ -140,12 +166,12 @@ void Engine::handle_frame(Connection& source, std::string_view payload) {
   Leader* leader = router_.find_leader(source);
   if (!leader) partial_frame_bytes_ = 0;
   if (payload.empty()) {
-    if (!leader) home_.record_liveness(now);
-    return;
+    if (leader) return;
+    home_.record_liveness(now);
+    return promote_renewal_link();
   }
   const auto batch = parse_batch(payload);
   if (!batch) return drop_connection(source);
-  if (!leader && router_.has_renewal_link()) has_transfer_ended_ = true;
   handle_batch_fields(source, leader, batch, now);
   for (const v1::Response& response : batch->responses()) {
     if (response.tag() == 0) {
@@ -156,12 +182,12 @@ void Engine::handle_frame(Connection& source, std::string_view payload) {
       match_response(leader, {batch, &response}, payload.size() >= kLargeBatchBytes, now);
     } else if (!leader && response.has_routes()) {
       router_.apply_routes(response.routes(), now);
-    } else if (!leader && response.has_node_advice()) {
+    } else if (response.has_node_advice()) {
       source.node.advice = response.node_advice();
-      home_.plan_move();
+      if (!leader) home_.plan_move();
     }
   }
-  if (leader) router_.close_unused_retired_links();
+  leader ? router_.close_unused_retired_links() : promote_renewal_link();
   deliver_results();
   send_batch(now);  // For the calls of a former leader.
 }
@@ -173,7 +199,6 @@ void Engine::match_response(Leader* source, std::shared_ptr<const v1::Response> 
   // The failure of an attempt that was abandoned says nothing of the present one.
   if (!call || (error.code() != v1::CODE_OK && (call->state != CallState::kSent || call->leader != source))) return;
   if (get_code_class(error.code()) != CodeClass::kNoResult) {
-    if (call->is_renewal && !source) has_transfer_ended_ = false;
     call->has_large_batch = is_batch_large;
     retries_.add_answer(*call);
     return complete_call(*call, std::move(response));
@@ -205,7 +230,7 @@ void Engine::retire_connection(std::unique_ptr<Connection> previous) {
 void Engine::handle_link_change() {
   dial_error_ = {};
   partial_frame_bytes_ = 0;
-  has_transfer_ended_ = false;
+  if (router_.has_renewal_link()) router_.replace_renewal_link(nullptr);
   publish_connection_status();
   if (!home_.get_connection()) return;
   const Time now = Clock::now();

@@ -25,7 +25,9 @@ class Engine final : HomeLink::Listener {
   Engine(EventLoop& loop, const Options& options, Mailbox& mailbox, Observer& observer);
 
   // Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.
-  void try_next_node(Duration min_age) { home_.try_next_node(min_age, should_keep_home_link()); }
+  void try_next_node(Duration min_age);
+  // Follows a successful renewal after failed ones.
+  void cancel_node_change() { home_.cancel_probe(); }
 
   // Takes calls, and sends them as one batch.
   void send_calls(CallList calls);
@@ -53,8 +55,9 @@ class Engine final : HomeLink::Listener {
   bool has_large_transfer() override;
   void handle_dial_error(const ConnectionError& error) override;
 
-  // Returns whether a failed renewal moves only the renewals.
-  bool should_keep_home_link();
+  const Call* find_oldest_upload();
+  void select_upload();
+  void promote_renewal_link();
   void send_batch(Time now);
   void handle_batch_fields(Connection& source, Leader* leader, const std::shared_ptr<const v1::ResponseBatch>& batch, Time now);
   void match_response(Leader* source, std::shared_ptr<const v1::Response> response, bool is_batch_large, Time now);
@@ -81,8 +84,9 @@ class Engine final : HomeLink::Listener {
   Time maintenance_time_, expiry_scan_time_ = kNever;
   // What the home link has received of its present frame.
   std::size_t partial_frame_bytes_ = 0;
-  // Set when the home link delivers responses while the renewal link is open, until it answers a renewal in time or is replaced.
-  bool has_transfer_ended_ = false;
+  // These identify the one large request for which a change of node waits. upload_tag_ may be 0.
+  std::uint64_t upload_tag_ = 0;
+  int upload_attempt_count_ = 0;
   ConnectionError dial_error_;
   // The io_handler of a call in ended_ has not run yet. The calls in deliverable_ are for the mailbox.
   CallList ended_, deliverable_;

@@ -64,6 +64,7 @@ Time HomeLink::check_node(Time now, Duration timer_delay) {
   const auto [decision, next_time] = detector_.check_node(now, timer_delay, book_.has_several());
   if (decision == FailureDetector::Decision::kPing) connection_->queue_frame({});
   if (decision == FailureDetector::Decision::kFailOver) {
+    connection_->report_failure();
     AddressList addresses = book_.list_after(connection_->get_address());
     // The fault may be in the TCP connection alone.
     if (detector_.is_silent()) addresses.push_back(connection_->get_address());
@@ -72,11 +73,12 @@ Time HomeLink::check_node(Time now, Duration timer_delay) {
   return next_time;
 }
 
-void HomeLink::try_next_node(Duration min_age, bool may_repeat_node) {
+void HomeLink::try_next_node(Duration min_age, bool has_large_transfer, const Connection* renewal_link) {
   if (!connection_ || dialer_.is_running() || prober_.is_running() || Clock::now() - connection_time_ < min_age) return;
-  AddressList others = book_.list_after(connection_->get_address());
-  if (may_repeat_node) others.push_back(connection_->get_address());
-  if (!others.empty()) prober_.start({.addresses = std::move(others), .stagger = kOutageDialStagger, .probe = &probe_});
+  const std::string& failed_address = (has_large_transfer && renewal_link ? *renewal_link : *connection_).get_address();
+  AddressList others = book_.list_after(failed_address);
+  if (has_large_transfer) others.push_back(failed_address);
+  prober_.start({.addresses = std::move(others), .stagger = kOutageDialStagger, .probe = &probe_});
 }
 
 void HomeLink::reconnect() {

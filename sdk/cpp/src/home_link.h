@@ -48,8 +48,13 @@ class HomeLink {
   Time check_node(Time now, Duration timer_delay);
   // Call it after a change of the connection's NodeState.
   void plan_move() { relocator_.plan_move(connection_.get()); }
-  // Dials the next node that answers, unless the connection is younger than min_age. That may be its own node if may_repeat_node.
-  void try_next_node(Duration min_age, bool may_repeat_node);
+  // Dials the next node that answers, unless the connection is younger than min_age. During a large transfer, that is the node
+  // after that of renewal_link, which may be null, and at last that node itself.
+  void try_next_node(Duration min_age, bool has_large_transfer, const Connection* renewal_link);
+  // Abandons that dial.
+  void cancel_probe() { prober_.cancel(); }
+  // next may be null.
+  void replace_connection(std::unique_ptr<Connection> next);
   // Replaces a connection that has failed, preferring the other nodes.
   void reconnect();
 
@@ -57,7 +62,6 @@ class HomeLink {
   void start_dialing(std::vector<std::string> addresses);
   void finish_dialing(std::unique_ptr<Connection> dialed, const ConnectionError& error);
   void cancel_needless_dial();
-  void replace_connection(std::unique_ptr<Connection> next);
 
   Listener& listener_;
   AddressBook book_;

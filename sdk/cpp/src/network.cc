@@ -1,8 +1,5 @@
 #include "network.h"
 
-#include <asio/connect.hpp>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <asio/ssl.hpp>
 #include <asio/steady_timer.hpp>
@@ -13,10 +10,10 @@
 #include <cstring>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <optional>
-#include <thread>
 #include <vector>
+
+#include "tcp_dial.h"
 
 // Asio calls this where it would throw. The SDK uses its overloads with error codes, so that leaves a lack of memory, of threads
 // or of the descriptors of the event loop.
@@ -33,10 +30,6 @@ void asio::detail::throw_exception(const Exception& exception
 namespace meridian::internal {
 namespace {
 
-using asio::ip::tcp;
-
-// kConnectTimeout allows one retransmission, and keeps a machine without power from prolonging a round of dials.
-constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kHandshakeTimeout = 5s;
 // Each ALPN name follows its length. With the first, the node's empty frames show that a large request is reaching it.
 constexpr std::string_view kProtocolList = "\x19meridian/1+upload-reports\x0ameridian/1";
@@ -63,57 +56,14 @@ std::optional<HostAndPort> parse_address(std::string_view address) {
 
 }  // namespace
 
-// Resolves each host name on a thread of its own. Asio's resolver has one thread, which its destructor joins, so a lookup that
-// hangs would block the others and the client's end.
-class Resolver {
- public:
-  using Callback = std::function<void(asio::error_code, const std::vector<tcp::endpoint>&)>;
-
-  explicit Resolver(asio::io_context& context) : context_(context) { channel_->owner = this; }
-  ~Resolver() {
-    const std::lock_guard lock(channel_->mutex);
-    channel_->owner = nullptr;
-  }
-
-  // Runs callback on the event loop. The dials of one host and port share a lookup that is in progress.
-  void resolve_host(const std::string& host, const std::string& port, Callback callback) {
-    std::vector<Callback>& waiting = callbacks_[{host, port}];
-    waiting.push_back(std::move(callback));
-    if (waiting.size() == 1) std::thread(run_lookup, channel_, Key{host, port}).detach();
-  }
-
- private:
-  using Key = std::pair<std::string, std::string>;
-  // Outlives the resolver while a lookup runs.
-  struct Channel {
-    std::mutex mutex;
-    Resolver* owner = nullptr;
-  };
-
-  static void run_lookup(const std::shared_ptr<Channel>& channel, const Key& key) {
-    asio::io_context unused;
-    asio::error_code error;
-    const auto results = tcp::resolver(unused).resolve(key.first, key.second, tcp::resolver::numeric_service, error);
-    const std::vector<tcp::endpoint> endpoints(results.begin(), results.end());
-    const std::lock_guard lock(channel->mutex);
-    if (!channel->owner) return;
-    asio::post(channel->owner->context_, [owner = channel->owner, key, error, endpoints] {
-      const auto finished = owner->callbacks_.extract(key);
-      for (const Callback& callback : finished.mapped()) callback(error, endpoints);
-    });
-  }
-
-  asio::io_context& context_;
-  std::shared_ptr<Channel> channel_ = std::make_shared<Channel>();
-  std::map<Key, std::vector<Callback>> callbacks_;
-};
-
 bool is_valid_address(const std::string& address) { return parse_address(address).has_value(); }
 
 struct EventLoop::State {
   std::string server_name, formation_id, token;
   // Once a node has passed, a failed verification shows only that an address is stale.
   bool has_verified_node = false;
+  // Has the IP address that failed last, for each dialed address.
+  std::map<std::string, Tcp::endpoint> failed_endpoints;
   asio::ssl::context tls{asio::ssl::context::tls_client};
   asio::io_context context{1};
   Resolver resolver{context};
@@ -182,11 +132,30 @@ void Timer::set_deadline(Time deadline) {
 
 // Each pending operation owns the state. After close, their completions do nothing.
 struct Connection::State : std::enable_shared_from_this<State> {
-  State(EventLoop& loop, Connection& connection, Listener& first_listener)
-      : loop_state(*loop.state_),
+  // Reports each read of the socket that ends no frame. On a slow link, one TLS record takes longer than a failover timeout.
+  struct Socket : Tcp::socket {
+    explicit Socket(State& state) : Tcp::socket(state.loop_state.context), owner(state) {}
+
+    template <typename Buffers, typename Handler>
+    void async_read_some(const Buffers& buffers, Handler&& handler) {
+      Tcp::socket::async_read_some(buffers, [state = owner.shared_from_this(), next = std::forward<Handler>(handler)](
+                                                asio::error_code error, std::size_t byte_count) mutable {
+        const std::uint64_t earlier_count = state->frame_count;
+        next(error, byte_count);
+        if (byte_count > 0 && state->listener && state->frame_count == earlier_count)
+          state->listener->handle_partial_frame(state->owner, state->input_bytes);
+      });
+    }
+
+    State& owner;
+  };
+
+  State(EventLoop& event_loop, Connection& connection, Listener& first_listener)
+      : loop(event_loop),
+        loop_state(*loop.state_),
         owner(connection),
         listener(&first_listener),
-        stream(loop_state.context, loop_state.tls),
+        stream(*this, loop_state.tls),
         timeout(loop, [this] { fail({"timeout"}); }) {}
 
   // Returns a completion handler that passes an operation's value to next, unless it failed or the connection is closed.
@@ -201,6 +170,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
   void close() {
     listener = nullptr;
     timeout.set_deadline(kNever);
+    if (dial) dial->cancel();
     asio::error_code ignored;
     stream.lowest_layer().close(ignored);
   }
@@ -223,28 +193,36 @@ struct Connection::State : std::enable_shared_from_this<State> {
     timeout.set_deadline(handshake_deadline);
     asio::error_code error;
     const auto ip_address = asio::ip::make_address(target->host, error);
-    if (!error) return connect_socket({tcp::endpoint(ip_address, target->port)});
+    if (!error) return connect_socket({Tcp::endpoint(ip_address, target->port)});
     // A lookup that hangs does not keep the connections that have timed out.
     loop_state.resolver.resolve_host(
         target->host, std::to_string(target->port),
-        [weak = weak_from_this()](asio::error_code lookup_error, const std::vector<tcp::endpoint>& endpoints) {
+        [weak = weak_from_this()](asio::error_code lookup_error, const std::vector<Tcp::endpoint>& endpoints) {
           const auto self = weak.lock();
           if (self && lookup_error) self->fail({lookup_error.message()});
           if (self && self->listener) self->connect_socket(endpoints);
         });
   }
 
-  void connect_socket(std::vector<tcp::endpoint> endpoints) {
-    timeout.set_deadline(std::min(handshake_deadline, Clock::now() + kConnectTimeout));
-    // Each dial starts at a random IP address of a host name, so a node that does not serve cannot block the others.
-    std::ranges::shuffle(endpoints, get_random_engine());
-    asio::async_connect(stream.lowest_layer(), endpoints, continue_with([this](const auto&) { start_handshake(); }));
+  void connect_socket(const std::vector<Tcp::endpoint>& endpoints) {
+    if (endpoints.empty()) return fail({"the host has no IP address"});
+    timeout.set_deadline(std::min(handshake_deadline, Clock::now() + TcpDial::kTimeout));
+    // close cancels the dial, so its callback does not outlive this.
+    dial = std::make_shared<TcpDial>(loop, loop_state.context,
+                                     order_endpoints(endpoints, loop_state.failed_endpoints[owner.address_]),
+                                     [this](asio::error_code error, Tcp::socket& socket, const Tcp::endpoint& connected) {
+                                       if (error) return fail({error.message()});
+                                       static_cast<Tcp::socket&>(stream.next_layer()) = std::move(socket);
+                                       endpoint = connected;
+                                       start_handshake();
+                                     });
+    dial->start_attempt();
   }
 
   void start_handshake() {
     timeout.set_deadline(handshake_deadline);
     asio::error_code ignored;  // The handshake reports a broken socket.
-    stream.lowest_layer().set_option(tcp::no_delay(true), ignored);
+    stream.lowest_layer().set_option(Tcp::no_delay(true), ignored);
     SSL_ctrl(stream.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, loop_state.server_name.data());
     stream.async_handshake(asio::ssl::stream_base::client, continue_with([this] { finish_handshake(); }));
   }
@@ -299,6 +277,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
       if (length > kMaxFrameBytes) return fail({"a frame has " + std::to_string(length) + " bytes, limit 1 GiB"});
       if (unread.size() < kHeaderBytes + length) break;
       timeout.set_deadline(kNever);
+      frame_count++;
       listener->handle_frame(owner, unread.substr(kHeaderBytes, length));
       if (!listener) return;
       unread.remove_prefix(kHeaderBytes + length);
@@ -309,15 +288,20 @@ struct Connection::State : std::enable_shared_from_this<State> {
     read_input();
   }
 
+  EventLoop& loop;
   EventLoop::State& loop_state;
   // owner is valid while listener is not null.
   Connection& owner;
   Listener* listener;
-  asio::ssl::stream<tcp::socket> stream;
+  asio::ssl::stream<Socket> stream;
+  std::shared_ptr<TcpDial> dial;
+  // Is set once the socket is connected.
+  std::optional<Tcp::endpoint> endpoint;
   Timer timeout;
   Time handshake_deadline = Clock::now() + kHandshakeTimeout;
   std::vector<char> input;
   std::size_t input_bytes = 0;
+  std::uint64_t frame_count = 0;
   std::string output;
   // is_writing is also set until the token has been sent.
   bool is_writing = true;
@@ -334,6 +318,10 @@ Connection::Connection(EventLoop& loop, std::string address, Listener& listener)
 Connection::~Connection() { state_->close(); }
 
 void Connection::set_listener(Listener& listener) { state_->listener = &listener; }
+
+void Connection::report_failure() {
+  if (state_->endpoint) state_->loop_state.failed_endpoints[address_] = *state_->endpoint;
+}
 
 void Connection::expect_frame(Duration timeout) { state_->timeout.set_deadline(Clock::now() + timeout); }
 

@@ -1,4 +1,4 @@
-// The event loop, its timers and its connections. Only network.cc includes Asio and OpenSSL's TLS.
+// The event loop, its timers and its connections. Only network.cc and tcp_dial.h include Asio.
 #pragma once
 
 #include <functional>
@@ -76,7 +76,7 @@ class Connection {
   class Listener {
    public:
     virtual void handle_frame(Connection& source, std::string_view payload) = 0;
-    // A part of a large frame has arrived.
+    // Input has arrived that ends no frame. received_bytes counts only the TLS records that are complete.
     virtual void handle_partial_frame(Connection&, std::size_t /*received_bytes*/) {}
     virtual void handle_writable(Connection&) {}
     // Is the last call for source.
@@ -91,6 +91,8 @@ class Connection {
 
   const std::string& get_address() const { return address_; }
   void set_listener(Listener& listener);
+  // Makes later dials of the address try the IP address of this connection last.
+  void report_failure();
   // Fails the connection unless a frame arrives within timeout.
   void expect_frame(Duration timeout);
   // Pings and calls expect_frame, unless a frame is expected already.

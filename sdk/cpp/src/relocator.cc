@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMaxDepartureDelay = 500ms;
 // The least time before the client returns to a node that failed, or tries again to reach its best node.
 constexpr Duration kReturnDelay = 10s;
+// For an advised node, this many times move_within_ms replaces kReturnDelay if that is shorter.
+constexpr int kReturnWindowCount = 4;
 
 }  // namespace
 
@@ -33,18 +35,17 @@ void Relocator::plan_move(const Connection* home) {
   if (home->node.is_stopping) return schedule_move(draw_duration(kMaxDepartureDelay), kMinDialStagger);
   if (advice.should_leave()) return schedule_move(draw_duration(window), 2 * kMinDialStagger);
   if (best == home->get_address() || best == advice.own_address()) return;
-  if (window == 0s || book_.is_preferred(best) || (best == failed_address_ && Clock::now() < failure_time_ + kReturnDelay)) {
-    return schedule_move(add_jitter(kReturnDelay), kReturnDelay);
-  }
-  schedule_move(draw_duration(window), std::min(window, kReturnDelay));
+  if (window == 0s || book_.is_preferred(best)) return schedule_move(add_jitter(kReturnDelay), kReturnDelay);
+  // The node may have a fault that only this client sees. The more the move gains, the shorter is the window, and so the wait.
+  const Time now = Clock::now();
+  const Time return_time = best == failed_address_ ? failure_time_ + std::min(kReturnWindowCount * window, kReturnDelay) : now;
+  schedule_move(std::max(return_time, now) - now + draw_duration(window), std::min(window, kReturnDelay));
 }
 
 void Relocator::schedule_move(Duration delay, Duration retry_delay) {
   retry_delay_ = retry_delay;
-  AddressList targets = list_targets();
-  if (targets.empty()) return;
   // Any node is better than one that stops.
-  dialer_.start({std::move(targets), kMinDialStagger, delay, home_->node.is_stopping ? nullptr : &probe_});
+  dialer_.start({list_targets(), kMinDialStagger, delay, home_->node.is_stopping ? nullptr : &probe_});
 }
 
 AddressList Relocator::list_targets() {

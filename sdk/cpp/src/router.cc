@@ -59,13 +59,14 @@ void Router::ping_retired_links(Duration timeout) {
   for (const auto& retired : retired_links_) retired->connection->expect_ping_answer(timeout);
 }
 
-void Router::replace_renewal_link(std::unique_ptr<Connection> connection) {
-  renewal_link_.connection = std::move(connection);
+std::unique_ptr<Connection> Router::replace_renewal_link(std::unique_ptr<Connection> connection) {
+  auto previous = std::exchange(renewal_link_.connection, std::move(connection));
   renewal_link_.queue.clear();
   if (has_renewal_link()) renewal_link_.connection->set_listener(listener_);
   for (Call& call : table_.get_calls()) {
     if (call.is_renewal && (call.state == CallState::kSent || call.leader)) table_.queue_call(call);
   }
+  return previous;
 }
 
 void Router::route_renewals(Time now) {

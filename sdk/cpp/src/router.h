@@ -56,8 +56,10 @@ class Router {
   // Fails each of those links whose node does not answer within timeout.
   void ping_retired_links(Duration timeout);
 
-  // Sets the connection, or null, that carries the renewals while a large transfer occupies the home link.
-  void replace_renewal_link(std::unique_ptr<Connection> connection);
+  // Sets the connection, or null, that carries the renewals while a large transfer occupies the home link. Returns the previous
+  // one.
+  std::unique_ptr<Connection> replace_renewal_link(std::unique_ptr<Connection> connection);
+  const Connection* get_renewal_link() const { return renewal_link_.connection.get(); }
   bool has_renewal_link() const { return renewal_link_.connection != nullptr; }
   // Moves the renewals from the home link's queue to that connection, if there is one, and sends them.
   void route_renewals(Time now);

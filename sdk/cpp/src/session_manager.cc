@@ -8,7 +8,7 @@ namespace {
 constexpr int kRenewalsPerTimeout = 4;
 constexpr std::size_t kMaxLostLeaseCount = 1 << 16;
 
-constexpr Duration kMinSubscriptionBackoff = 10ms, kMaxSubscriptionBackoff = 1s;
+constexpr Duration kMinResubscribeDelay = 100ms;
 
 std::shared_ptr<const v1::Response> wrap_error(const v1::Error& error) { return make_failure(error.code(), error.message()); }
 
@@ -103,7 +103,8 @@ void SessionManager::send_renewal(Entry& entry) {
 void SessionManager::finish_renewal(Entry& entry, const Call& renewal) {
   switch (renewal.result.outcome) {
     case Outcome::kCommitted:
-      entry.failed_renewal_count = 0;
+      // In a slow cluster, the dials of thousands of clients may still be waiting.
+      if (std::exchange(entry.failed_renewal_count, 0) > 0) engine_.cancel_node_change();
       return schedule_renewal(entry);
     case Outcome::kRejected:
       return end_session(entry, renewal.result.response);
@@ -181,13 +182,10 @@ void SessionManager::handle_notifications(const std::shared_ptr<const v1::Notifi
     }
   }
   entry->filter.advance_resume_timestamp(batch->resume_timestamp());
-  if (!batch->has_error()) {
-    entry->failed_subscription_count = 0;
-  } else if (get_code_class(batch->error().code()) == CodeClass::kNoResult) {
-    const Duration backoff =
-        compute_backoff(kMinSubscriptionBackoff, kMaxSubscriptionBackoff, ++entry->failed_subscription_count);
-    entry->subscription_timer.set_deadline(Clock::now() +
-                                           add_jitter(std::max<Duration>(backoff, batch->error().retry_after_ms() * 1ms)));
+  if (!batch->has_error()) return;
+  if (get_code_class(batch->error().code()) == CodeClass::kNoResult) {
+    const Duration delay = std::max<Duration>(kMinResubscribeDelay, batch->error().retry_after_ms() * 1ms);
+    entry->subscription_timer.set_deadline(Clock::now() + add_jitter(delay));
   } else {
     end_session(*entry, wrap_error(batch->error()));
   }

@@ -41,7 +41,6 @@ class SessionManager final : public Engine::Observer {
     Timer renewal_timer, subscription_timer;
     // These count consecutive failures.
     unsigned failed_renewal_count = 0;
-    int failed_subscription_count = 0;
     std::uint64_t subscription_id;
     // The latest call of Subscribe.
     std::uint64_t subscribe_tag = 0;

@@ -20,6 +20,9 @@ namespace Meridian
         private protected ContractTerms()
         {
         }
+
+        /// <summary>The stored text of the terms' one time, and its nanoseconds that a DateTimeOffset cannot hold. The text is null if the terms were not read.</summary>
+        internal (string? Text, int ExtraNanoseconds) StoredTime { get; set; }
     }
 
     /// <summary>The issuer's goods and <see cref="Reward"/>, for <see cref="Price"/> and the requested stacks.</summary>

@@ -55,7 +55,7 @@ namespace Meridian
             Exchange terms = GetTerms<Exchange>(open);
             if (stacks.Length != terms.Requested.Count || stacks.Select(stack => stack.Id).Distinct().Count() != stacks.Length)
                 throw new ArgumentException($"stacks has {stacks.Length} elements, but contract {open.Item.Id} requests {terms.Requested.Count} different stacks");
-            Transaction acceptance = BeginStep(acceptor, open, "exchange_acceptance").RequireTime(null, terms.ExpireTime);
+            Transaction acceptance = BeginStep(acceptor, open, "exchange_acceptance").RequireTime(null, terms.ExpireTime, terms);
             for (int index = 0; index < stacks.Length; index++)
             {
                 (V1.Item stack, ItemStack requested) = (stacks[index], terms.Requested[index]);
@@ -74,7 +74,7 @@ namespace Meridian
             Exchange terms = GetTerms<Exchange>(open);
             Transaction cancellation = BeginStep(actor, open, "exchange_cancellation");
             if (actor.Account != terms.Issuer)
-                cancellation.RequireTime(terms.ExpireTime ?? throw new ArgumentException($"actor is {actor.Account}, but contract {open.Item.Id} never expires and has issuer {terms.Issuer}"), null);
+                cancellation.RequireTime(terms.ExpireTime ?? throw new ArgumentException($"actor is {actor.Account}, but contract {open.Item.Id} never expires and has issuer {terms.Issuer}"), null, terms);
             return cancellation.AddPayments(open.Escrow.Account, terms.Issuer, terms.Currency, terms.Reward).EndContract(open, open.Contents, terms.Issuer);
         }
 
@@ -103,7 +103,7 @@ namespace Meridian
             if (package == null || goods.Count == 0) throw new ArgumentException($"contract {open.Item.Id} has been accepted or has ended");
             if (terms.Deadline == null) throw new ArgumentException($"contract {open.Item.Id} has no deadline");
             terms.Shipment = (courier.Account, package.Id, goods[0].Id, goods[0].Version + 1);
-            Transaction acceptance = BeginStep(courier, open, "courier_acceptance").RequireTime(null, terms.Deadline).SetAttributes(escrow, open.Item.Id, TermsFormat.Encode(terms));
+            Transaction acceptance = BeginStep(courier, open, "courier_acceptance").RequireTime(null, terms.Deadline, terms).SetAttributes(escrow, open.Item.Id, TermsFormat.Encode(terms, keepsDeadline: true));
             // Inside the contract, the package would put the goods one level deeper than the offer did.
             if (CountAcceptanceOperations(goods.Count, terms) <= MaxOperationCount) acceptance.MoveItem(escrow, package.Id, new(escrow));
             foreach (V1.Item item in goods) acceptance.MoveItem(escrow, item.Id, new(escrow, package.Id));
@@ -116,7 +116,7 @@ namespace Meridian
             Courier terms = GetTerms<Courier>(open);
             if (terms.Shipment is not { } shipment || shipment.Courier != courier.Account || shipment.PackageId != package.Id || package.Version == 0)
                 throw new ArgumentException($"account {courier.Account} delivers item {package.Id} at version {package.Version}, but contract {open.Item.Id} has the shipment [{terms.Shipment}]");
-            return BeginStep(courier, open, "courier_delivery").RequireTime(null, terms.Deadline)
+            return BeginStep(courier, open, "courier_delivery").RequireTime(null, terms.Deadline, terms)
                 .RequireItemAndContents(courier.Account, new() { Id = package.Id, Version = package.Version, ContentsVersion = 1 })
                 .RequireItem(courier.Account, new() { Id = shipment.SealId, Version = shipment.SealVersion })
                 .MoveItem(courier.Account, package.Id, new(terms.Recipient))
@@ -131,7 +131,7 @@ namespace Meridian
         {
             Courier terms = GetTerms<Courier>(open);
             Transaction cancellation = BeginStep(actor, open, "courier_cancellation");
-            if (actor.Account != (terms.Shipment?.Courier ?? terms.Issuer)) cancellation.RequireTime(terms.Deadline ?? DateTimeOffset.MaxValue, null);
+            if (actor.Account != (terms.Shipment?.Courier ?? terms.Issuer)) cancellation.RequireTime(terms.Deadline ?? DateTimeOffset.MaxValue, null, terms);
             (V1.Item? package, List<V1.Item> goods) = SplitContents(open, terms);
             if (package != null) cancellation.BurnStack(open.Escrow.Account, package.Id);
             return cancellation.AddPayments(open.Escrow.Account, terms.Issuer, terms.Currency, terms.Reward, terms.Shipment == null ? 0 : terms.Collateral)
@@ -154,7 +154,7 @@ namespace Meridian
         public static Transaction MakeJobDelivery(Party actor, Contract open)
         {
             Job terms = GetTerms<Job>(open);
-            Transaction delivery = BeginStep(actor, open, "job_delivery").RequireTime(terms.FinishTime, null);
+            Transaction delivery = BeginStep(actor, open, "job_delivery").RequireTime(terms.FinishTime, null, terms);
             foreach (ItemStack output in terms.Outputs) delivery.MintItem(output, new(terms.Owner));
             return delivery.EndContract(open, open.Contents, terms.Owner);
         }

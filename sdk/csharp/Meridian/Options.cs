@@ -14,7 +14,7 @@ namespace Meridian
         /// <summary>How long a call is retried before its outcome is unknown, unless the request sets TimeoutMs.</summary>
         public TimeSpan RequestTimeout { get; set; } = TimeSpan.FromSeconds(30);
 
-        /// <summary>How long the node may answer neither calls nor pings before another is tried. Up to half of it is added as jitter.</summary>
+        /// <summary>How long the node may answer neither calls nor pings before another is tried. Up to a quarter of it is added as jitter.</summary>
         public TimeSpan FailoverTimeout { get; set; } = TimeSpan.FromMilliseconds(200);
 
         /// <summary>Bounds the calls whose handlers have not run, as does <see cref="MaxPendingBytes"/>. Session calls are exempt.</summary>

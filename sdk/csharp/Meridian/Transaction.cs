@@ -161,12 +161,17 @@ namespace Meridian
         public Transaction RequireClaim(ulong account, ulong key, ulong holder) => AddPrecondition(new() { Claim = new() { Account = account, Key = key, Holder = holder } });
 
         /// <summary>Requires a commit at or after <paramref name="start"/>, and before <paramref name="end"/>, by the cluster's time. Null is no bound.</summary>
-        public Transaction RequireTime(DateTimeOffset? start, DateTimeOffset? end) =>
-            start == null && end == null ? this : AddPrecondition(new() { Time = new() { StartTime = EncodeTimeBound(start), EndTime = EncodeTimeBound(end) } });
+        public Transaction RequireTime(DateTimeOffset? start, DateTimeOffset? end) => RequireTime(start, end, 0);
+
+        /// <summary>Takes a time of <paramref name="terms"/>, with all its stored nanoseconds.</summary>
+        internal Transaction RequireTime(DateTimeOffset? start, DateTimeOffset? end, ContractTerms terms) => RequireTime(start, end, terms.StoredTime.ExtraNanoseconds);
+
+        private Transaction RequireTime(DateTimeOffset? start, DateTimeOffset? end, int extraNanoseconds) => start == null && end == null ? this :
+            AddPrecondition(new() { Time = new() { StartTime = EncodeTimeBound(start, extraNanoseconds), EndTime = EncodeTimeBound(end, extraNanoseconds) } });
 
         // Returns Unix nanoseconds, which saturate in the year 2262.
-        private static long EncodeTimeBound(DateTimeOffset? bound) =>
-            bound is { } time ? (long)Math.Max(1, Math.Min(long.MaxValue, 100m * (time - DateTimeOffset.FromUnixTimeSeconds(0)).Ticks)) : 0;
+        private static long EncodeTimeBound(DateTimeOffset? bound, int extraNanoseconds) =>
+            bound is { } time ? (long)Math.Max(1, Math.Min(long.MaxValue, 100m * (time - DateTimeOffset.FromUnixTimeSeconds(0)).Ticks + extraNanoseconds)) : 0;
 
         private static (ulong Id, uint Operation) ParseItemName(ulong name) => name >> 32 == ReferencePrefix ? (0ul, (uint)name) : (name, 0u);
 

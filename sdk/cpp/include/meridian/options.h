@@ -28,7 +28,7 @@ struct Options {
   bool disable_routing = false;
   // How long a call is retried before its outcome is unknown, unless the request sets timeout_ms.
   std::chrono::milliseconds request_timeout{30'000};
-  // How long the node may answer neither calls nor pings before another is tried. Up to half of it is added as jitter.
+  // How long the node may answer neither calls nor pings before another is tried. Up to a quarter of it is added as jitter.
   std::chrono::milliseconds failover_timeout{200};
   // These bound the calls whose handlers have not run. Session calls are exempt.
   std::size_t max_pending_count = 8192;

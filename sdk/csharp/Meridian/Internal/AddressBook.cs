@@ -38,7 +38,7 @@ namespace Meridian.Internal
         public void ApplyAdvice(Connection home)
         {
             if (_ignoresAdvice || home.Advice.OwnAddress.Length == 0) return;
-            (_advised, _homeAddress) = (home.Advice.Addresses, home.Advice.OwnAddress);
+            (_advised, _homeAddress) = (home.Advice.Addresses.Distinct().ToList(), home.Advice.OwnAddress);
             _reachesAdvised |= home.Address == home.Advice.OwnAddress;
         }
 

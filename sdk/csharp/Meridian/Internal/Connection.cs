@@ -23,7 +23,7 @@ namespace Meridian.Internal
         /// <summary><paramref name="batch"/> is null for an empty frame.</summary>
         void HandleFrame(Connection source, V1.ResponseBatch? batch);
 
-        /// <summary>A part of a large frame has arrived.</summary>
+        /// <summary>Input has arrived that ends no frame. <paramref name="receivedBytes"/> counts only the TLS records that are complete.</summary>
         void HandlePartialFrame(Connection source, int receivedBytes);
 
         void HandleWritable(Connection source);
@@ -39,23 +39,30 @@ namespace Meridian.Internal
     {
         private const double HandshakeTimeout = 5000;
         private const int HeaderBytes = 4, MaxFrameBytes = 1 << 30, ReusedBufferBytes = 32 << 10;
+        // More than the bytes that a runtime reads before the body of a TLS record.
+        private const int MinProgressBytes = 512;
 
+        private readonly DialSettings _settings;
         private readonly EventLoop _loop;
         private readonly EventLoop.Timer _timeout;
-        // The lock of _output also guards _socket, _isClosed and _awaitsWritable. A frame stays there until it is written.
+        private readonly TcpDial _dial;
+        // The lock of _output also guards _isClosed and _awaitsWritable. A frame stays there until it is written.
         private readonly Queue<byte[]> _output = new();
-        private Socket? _socket;
         private bool _isClosed, _awaitsWritable;
+        // Only the reader uses these: the socket's input since the last frame or report, and the received part of the present frame.
+        private int _unreportedBytes, _frameBytes;
 
-        public Connection(EventLoop loop, NodeVerifier verifier, string token, string address, IConnectionListener listener)
+        public Connection(DialSettings settings, string address, IConnectionListener listener)
         {
-            (_loop, Address, Listener) = (loop, address, listener);
-            _timeout = new EventLoop.Timer(loop, () => Fail(new ConnectionException("timeout")));
+            (_settings, _loop, _dial, Address, Listener) = (settings, settings.Loop, new TcpDial(settings.Loop), address, listener);
+            _timeout = new EventLoop.Timer(_loop, () => Fail(new ConnectionException("timeout")));
             ExpectFrame(HandshakeTimeout);
-            SendFrame(Encoding.UTF8.GetBytes(token));
+            SendFrame(Encoding.UTF8.GetBytes(settings.Token));
+            settings.FailedIpAddresses.TryGetValue(address, out IPAddress? failed);
             StartThread("meridian-reader", () =>
             {
-                using Stream stream = verifier.RunHandshake(new NetworkStream(ConnectSocket()));
+                (string host, ushort port) = ParseAddress(address) ?? throw new ConnectionException("the address is not host:port");
+                using Stream stream = settings.Verifier.RunHandshake(new MonitoredStream(_dial.Connect(host, port, failed), this));
                 StartThread("meridian-writer", () => WriteFrames(stream));
                 ReadFrames(stream);
             });
@@ -79,6 +86,12 @@ namespace Meridian.Internal
         {
             int colonIndex = address.LastIndexOf(':');
             return colonIndex > 0 && ushort.TryParse(address.Substring(colonIndex + 1), out ushort port) ? (address.Substring(0, colonIndex).Trim('[', ']'), port) : null;
+        }
+
+        /// <summary>Makes later dials of the address try the IP address of this connection last.</summary>
+        public void ReportFailure()
+        {
+            if (_dial.ConnectedAddress is { } connected) _settings.FailedIpAddresses[Address] = connected;
         }
 
         /// <summary>Fails the connection unless a frame arrives within <paramref name="timeout"/>.</summary>
@@ -126,7 +139,7 @@ namespace Meridian.Internal
                 _isClosed = true;
                 Monitor.Pulse(_output);
             }
-            _socket?.Dispose(); // That ends the calls in which the two threads are blocked.
+            _dial.Dispose(); // That ends the calls in which the two threads are blocked.
         }
 
         private void Fail(ConnectionException error)
@@ -151,29 +164,6 @@ namespace Meridian.Internal
                 Post(() => Fail(error as ConnectionException ?? new ConnectionException(error.GetBaseException().Message)));
             }
         });
-
-        // Each dial starts at a random IP address of a host name, so a node that does not serve cannot block the others.
-        private Socket ConnectSocket()
-        {
-            (string host, ushort port) = ParseAddress(Address) ?? throw new ConnectionException("the address is not host:port");
-            Exception lastError = new ConnectionException("the host has no IP address");
-            foreach (IPAddress address in Clock.Shuffle(Dns.GetHostAddresses(host)))
-            {
-                try
-                {
-                    lock (_output) _socket = _isClosed ? throw new ConnectionException("closed") : new Socket(address.AddressFamily, SocketType.Stream, ProtocolType.Tcp);
-                    _socket.NoDelay = true;
-                    _socket.Connect(address, port);
-                    return _socket;
-                }
-                catch (SocketException error)
-                {
-                    _socket?.Dispose();
-                    lastError = error;
-                }
-            }
-            throw lastError;
-        }
 
         private void WriteFrames(Stream stream)
         {
@@ -206,6 +196,7 @@ namespace Meridian.Internal
                 if (length is < 0 or > MaxFrameBytes) throw new ConnectionException($"a frame has {(uint)length} bytes, limit 1 GiB");
                 byte[] payload = length <= reused.Length ? reused : new byte[length];
                 ReadBytes(stream, payload, length);
+                (_unreportedBytes, _frameBytes) = (0, 0);
                 V1.ResponseBatch? batch = length == 0 ? null : new Reader(payload, length).ReadFields(new V1.ResponseBatch());
                 Post(() =>
                 {
@@ -215,15 +206,37 @@ namespace Meridian.Internal
             }
         }
 
-        private void ReportPartialFrame(int receivedBytes) => Post(() => Listener.HandlePartialFrame(this, receivedBytes));
+        private void ReportPartialFrame()
+        {
+            int receivedBytes = _frameBytes;
+            _unreportedBytes = 0;
+            Post(() => Listener.HandlePartialFrame(this, receivedBytes));
+        }
 
         private void ReadBytes(Stream stream, byte[] buffer, int length)
         {
             for (int offset = 0; offset < length;)
             {
-                if (offset > 0) ReportPartialFrame(offset);
+                if (offset > 0) ReportPartialFrame();
                 int byteCount = stream.Read(buffer, offset, length - offset);
                 offset += byteCount > 0 ? byteCount : throw new ConnectionException("the node closed the connection");
+                _frameBytes += byteCount;
+            }
+        }
+
+        /// <summary>Reports the progress within a TLS record, which on a slow link takes longer than a failover timeout.</summary>
+        private sealed class MonitoredStream : NetworkStream
+        {
+            private readonly Connection _owner;
+
+            public MonitoredStream(Socket socket, Connection owner) : base(socket) => _owner = owner;
+
+            public override int Read(byte[] buffer, int offset, int size)
+            {
+                if (_owner._unreportedBytes >= MinProgressBytes) _owner.ReportPartialFrame();
+                int byteCount = base.Read(buffer, offset, size);
+                _owner._unreportedBytes += byteCount;
+                return byteCount;
             }
         }
     }

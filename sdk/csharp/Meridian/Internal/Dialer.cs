@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Net;
 
 namespace Meridian.Internal
 {
@@ -27,6 +28,9 @@ namespace Meridian.Internal
         public double ProbeTimeout => 2 * FailoverTimeout;
 
         public byte[] FollowFrame { get; }
+
+        /// <summary>Has the IP address that failed last, for each dialed address.</summary>
+        public Dictionary<string, IPAddress> FailedIpAddresses { get; } = new();
     }
 
     /// <summary>Tries addresses in order, overlapping slow dials, until a node has accepted the token.</summary>
@@ -84,6 +88,7 @@ namespace Meridian.Internal
             V1.Response? response = batch?.Responses.Count > 0 ? batch.Responses[batch.Responses.Count - 1] : null;
             if (response?.Tag == 0 && response.Error?.Code.GetClass() == CodeClass.Refused)
             {
+                source.ReportFailure();
                 Finish(null, new ConnectionException($"connect to {source.Address}: {response.Error.Message}", true));
             }
             else if (response?.Tag == 0 || batch?.IsStopping == true)
@@ -108,6 +113,7 @@ namespace Meridian.Internal
         public void HandleError(Connection source, ConnectionException error)
         {
             if (_lastError == null || !error.IsCredentialError) _lastError = new ConnectionException($"connect to {source.Address}: {error.Message}", error.IsCredentialError);
+            source.ReportFailure();
             source.Dispose();
             _dials.Remove(source);
             if (_addresses.Count > 0) DialNextAddress();
@@ -120,7 +126,7 @@ namespace Meridian.Internal
 
         private void DialNextAddress()
         {
-            _dials.Add(new Connection(_settings.Loop, _settings.Verifier, _settings.Token, _addresses.Dequeue(), this), false);
+            _dials.Add(new Connection(_settings, _addresses.Dequeue(), this), false);
             _timer.SetDeadline(_addresses.Count == 0 ? Clock.Never : Clock.Now + _stagger);
         }
 

@@ -16,9 +16,8 @@ namespace Meridian.Internal
         private const double MinMaintenanceDelay = 4;
         // The calls of a former connection wait at most this many failover timeouts.
         private const int FormerConnectionFactor = 20;
-        // The received part of a frame from which it counts as a large transfer.
-        private const int MinLargeFrameBytes = 64 << 10;
-        private const int LargeRequestBytes = 32 << 10;
+        // The size of a request, or of the received part of a frame, from which it counts as a large transfer.
+        private const int MinLargeTransferBytes = 64 << 10;
 
         private readonly ClientOptions _options;
         private readonly Mailbox _mailbox;
@@ -31,8 +30,8 @@ namespace Meridian.Internal
         private double _maintenanceTime, _expiryScanTime = Clock.Never;
         // What the home link has received of its present frame.
         private int _partialFrameBytes;
-        // Set when the home link delivers responses while the renewal link is open, until it answers a renewal in time or is replaced.
-        private bool _hasTransferEnded;
+        // The one large request for which a change of node waits.
+        private (Call? Call, int AttemptCount) _upload;
         // Carries the renewals while a large transfer occupies the home link.
         private Connection? _renewalLink;
         private ConnectionException? _dialError;
@@ -53,6 +52,12 @@ namespace Meridian.Internal
         public void SendCalls(List<Call> calls)
         {
             if (calls.Count == 0) return;
+            if (_renewalLink != null && calls.Exists(call => call.IsRenewal))
+            {
+                // A large request may have ended without a response, and a client with one address has no use for that link after the transfer.
+                PromoteRenewalLink();
+                if (_renewalLink != null && !HasLargeTransfer()) DropConnection(_renewalLink);
+            }
             double now = Clock.Now;
             if (_table.Calls.Count == 0)
             {
@@ -60,7 +65,6 @@ namespace Meridian.Internal
                 ArmTimer(now, Home.Detector.PingTime);
                 _expiryScanTime = Clock.Never;
             }
-            if (_renewalLink != null && calls.Exists(call => call.IsRenewal) && !ShouldKeepHomeLink()) DropConnection(_renewalLink);
             foreach (Call call in calls)
             {
                 _table.AddCall(call);
@@ -102,11 +106,16 @@ namespace Meridian.Internal
         }
 
         /// <summary>Follows a failed renewal. It moves the client to another node, or during a large transfer only the renewals.</summary>
-        public void TryNextNode(double minAge) => Home.TryNextNode(minAge, ShouldKeepHomeLink());
+        public void TryNextNode(double minAge) => Home.TryNextNode(minAge, HasLargeTransfer(), _renewalLink);
+
+        /// <summary>Follows a successful renewal after failed ones.</summary>
+        public void CancelNodeChange() => Home.CancelProbe();
 
         public bool TakeRenewalLink(Connection dialed)
         {
-            if (!ShouldKeepHomeLink()) return false;
+            if (!HasLargeTransfer()) return false;
+            if (_renewalLink == null) _upload = default;
+            SelectUpload();
             _renewalLink?.Dispose();
             (_renewalLink, dialed.Listener) = (dialed, this);
             foreach (Call call in _table.Calls.Where(call => call.IsRenewal && call.State == CallState.Sent)) _table.QueueCall(call);
@@ -124,14 +133,17 @@ namespace Meridian.Internal
                 _formerConnections[source] = Clock.Now + FormerConnectionFactor * FailoverTimeout;
                 source.ExpectFrame(FailoverTimeout);
             }
-            HandleFrame(source, null);
-            if (source == Home.Connection) _partialFrameBytes = receivedBytes;
+            if (source != Home.Connection) return;
+            _partialFrameBytes = receivedBytes;
+            Home.Detector.RecordLiveness(Clock.Now);
+            Home.CancelNeedlessDial();
         }
 
         public void HandleFrame(Connection source, V1.ResponseBatch? batch)
         {
             double now = Clock.Now;
-            if (source == Home.Connection) HandleHomeFields(source, batch, now);
+            source.IsStopping |= batch?.IsStopping == true;
+            if (source == Home.Connection) HandleHomeFields(batch, now);
             foreach (V1.Response response in batch?.Responses ?? Enumerable.Empty<V1.Response>())
             {
                 if (response.Tag == 0)
@@ -143,14 +155,15 @@ namespace Meridian.Internal
                 {
                     MatchResponse(source, response, now);
                 }
-                else if (source == Home.Connection && response.NodeAdvice != null)
+                else if (response.NodeAdvice != null)
                 {
                     source.Advice = response.NodeAdvice;
-                    Home.PlanMove();
+                    if (source == Home.Connection) Home.PlanMove();
                 }
             }
             Home.CancelNeedlessDial();
             CloseFormerConnections(now);
+            if (source == Home.Connection) PromoteRenewalLink();
         }
 
         public void HandleError(Connection source, ConnectionException error) => DropConnection(source);
@@ -158,7 +171,8 @@ namespace Meridian.Internal
         public void HandleLinkChange(Connection? former)
         {
             double now = Clock.Now;
-            (_partialFrameBytes, _hasTransferEnded) = (0, false);
+            _partialFrameBytes = 0;
+            if (_renewalLink != null) DropConnection(_renewalLink);
             _mailbox.SetConnectionStatus(Home.Connection?.Address, _dialError = null);
             if (former != null) _formerConnections.Add(former, now + FormerConnectionFactor * FailoverTimeout);
             if (Home.Connection == null) return;
@@ -182,7 +196,7 @@ namespace Meridian.Internal
             if (error.IsCredentialError) FailCalls(V1.Code.Unauthenticated, error.Message, _ => true);
         }
 
-        private void HandleHomeFields(Connection home, V1.ResponseBatch? batch, double now)
+        private void HandleHomeFields(V1.ResponseBatch? batch, double now)
         {
             _partialFrameBytes = 0;
             if (batch == null)
@@ -190,13 +204,8 @@ namespace Meridian.Internal
                 Home.Detector.RecordLiveness(now);
                 return;
             }
-            _hasTransferEnded |= _renewalLink != null;
             if (batch.MinFailoverTimeoutMs != 0) Home.Detector.SetMinTimeout(batch.MinFailoverTimeoutMs);
-            if (batch.IsStopping)
-            {
-                home.IsStopping = true;
-                Home.PlanMove();
-            }
+            if (batch.IsStopping) Home.PlanMove();
             foreach (V1.NotificationBatch notifications in batch.Notifications) Sessions.Find(session => session.IsRecipient(notifications))?.HandleNotifications(notifications);
         }
 
@@ -208,7 +217,6 @@ namespace Meridian.Internal
             if (_table.FindCall(response.Tag) is not { } call || code != V1.Code.Ok && call.Connection != source) return;
             bool hasResult = code.GetClass() != CodeClass.NoResult;
             if (hasResult) _retries.AddAnswer(call);
-            if (hasResult && call.IsRenewal && source == Home.Connection) _hasTransferEnded = false;
             if (hasResult || call.Kind != CallKind.Session && _options.MaxAttemptCount != 0 && call.AttemptCount >= _options.MaxAttemptCount)
             {
                 CompleteCall(call, response);
@@ -235,12 +243,27 @@ namespace Meridian.Internal
             if (_table.Calls.Count == 0) Home.Detector.BeginIdleInterval(Clock.Now);
         }
 
-        // Returns whether a failed renewal moves only the renewals. A saturated link always has a transfer in progress, so only one may delay
-        // the change to another node. If it stalls, the failure detector replaces the link.
-        private bool ShouldKeepHomeLink() => (!_hasTransferEnded || !Home.HasOtherNodes) && HasLargeTransfer();
+        // If the transfer stalls, the failure detector replaces the link.
+        public bool HasLargeTransfer() => _partialFrameBytes >= MinLargeTransferBytes || _table.Calls.Any(IsUploading);
 
-        public bool HasLargeTransfer() => _partialFrameBytes >= MinLargeFrameBytes ||
-            _table.Calls.Any(call => call.State == CallState.Sent && call.Connection == Home.Connection && call.EncodedRequest.Length >= LargeRequestBytes);
+        // Returns whether the home link owes the answer to a large request.
+        private bool IsUploading(Call call) => call.State == CallState.Sent && call.Connection == Home.Connection && call.EncodedRequest.Length >= MinLargeTransferBytes;
+
+        private void SelectUpload()
+        {
+            if (_upload.Call == null && _table.Calls.Where(IsUploading).OrderBy(call => call.Tag).FirstOrDefault() is { } oldest) _upload = (oldest, oldest.AttemptCount);
+        }
+
+        // The renewal link becomes the home link when the transfer ends, before the next has made progress. The client thus leaves a
+        // saturated link after one transfer, and loses no time if the next link is no faster.
+        private void PromoteRenewalLink()
+        {
+            if (_renewalLink is not { } next || !Home.HasOtherNodes || _partialFrameBytes >= MinLargeTransferBytes) return;
+            SelectUpload();
+            if (_upload.Call is { } upload && IsUploading(upload) && upload.AttemptCount == _upload.AttemptCount) return;
+            (_renewalLink, _upload) = (null, default);
+            Home.ReplaceConnection(next);
+        }
 
         private void SendBatch(double now)
         {

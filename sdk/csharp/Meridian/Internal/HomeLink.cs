@@ -77,6 +77,7 @@ namespace Meridian.Internal
             if (decision == FailureDetector.Decision.Ping) Connection.SendPing();
             if (decision == FailureDetector.Decision.FailOver)
             {
+                Connection.ReportFailure();
                 List<string> addresses = _book.ListAfter(Connection.Address);
                 if (Detector.IsSilent) addresses.Add(Connection.Address); // The fault may be in the TCP connection alone.
                 StartDialing(addresses);
@@ -84,14 +85,21 @@ namespace Meridian.Internal
             return nextTime;
         }
 
-        /// <summary>Dials the next node that answers, and at last perhaps its own, unless the connection is younger than <paramref name="minAge"/>.</summary>
-        public void TryNextNode(double minAge, bool mayRepeatNode)
+        /// <summary>
+        /// Dials the next node that answers, unless the connection is younger than <paramref name="minAge"/>. During a large transfer,
+        /// that is the node after that of <paramref name="renewalLink"/>, and at last that node itself.
+        /// </summary>
+        public void TryNextNode(double minAge, bool hasLargeTransfer, Connection? renewalLink)
         {
             if (Connection == null || _dialer.IsRunning || _prober.IsRunning || Clock.Now - _connectionTime < minAge) return;
-            List<string> addresses = _book.ListAfter(Connection.Address);
-            if (mayRepeatNode) addresses.Add(Connection.Address);
+            string failedAddress = (hasLargeTransfer ? renewalLink ?? Connection : Connection).Address;
+            List<string> addresses = _book.ListAfter(failedAddress);
+            if (hasLargeTransfer) addresses.Add(failedAddress);
             _prober.Start(addresses, Dialer.OutageStagger, isProbe: true);
         }
+
+        /// <summary>Abandons the dial of <see cref="TryNextNode"/>.</summary>
+        public void CancelProbe() => _prober.Cancel();
 
         /// <summary>Replaces a connection that has failed, preferring the other nodes.</summary>
         public void Reconnect()
@@ -124,7 +132,7 @@ namespace Meridian.Internal
             _listener.HandleDialError(error!);
         }
 
-        private void ReplaceConnection(Connection? next)
+        public void ReplaceConnection(Connection? next)
         {
             if (Connection != null) _relocator.RecordFailure(Connection);
             Connection?.Dispose();

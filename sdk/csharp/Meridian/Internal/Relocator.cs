@@ -10,6 +10,8 @@ namespace Meridian.Internal
         private const double MaxDepartureDelay = 500;
         // The least time before the client returns to a node that failed, or tries again to reach its best node.
         private const double ReturnDelay = 10_000;
+        // For an advised node, this many times MoveWithinMs replaces ReturnDelay if that is shorter.
+        private const int ReturnWindowCount = 4;
 
         private readonly AddressBook _book;
         private readonly Dialer _dialer;
@@ -46,9 +48,13 @@ namespace Meridian.Internal
             if (home.IsStopping) ScheduleMove(home, Clock.DrawDuration(MaxDepartureDelay), Dialer.MinStagger);
             else if (home.MustBeLeft) ScheduleMove(home, Clock.DrawDuration(window), 2 * Dialer.MinStagger);
             else if (best == home.Address || best == home.Advice.OwnAddress) return;
-            else if (window == 0 || _book.IsPreferred(best) || best == _failedAddress && Clock.Now < _failureTime + ReturnDelay)
-                ScheduleMove(home, Clock.AddJitter(ReturnDelay), ReturnDelay);
-            else ScheduleMove(home, Clock.DrawDuration(window), Math.Min(window, ReturnDelay));
+            else if (window == 0 || _book.IsPreferred(best)) ScheduleMove(home, Clock.AddJitter(ReturnDelay), ReturnDelay);
+            else
+            {
+                // The node may have a fault that only this client sees. The more the move gains, the shorter is the window, and so the wait.
+                double remaining = best == _failedAddress ? _failureTime + Math.Min(ReturnWindowCount * window, ReturnDelay) - Clock.Now : 0;
+                ScheduleMove(home, Math.Max(0, remaining) + Clock.DrawDuration(window), Math.Min(window, ReturnDelay));
+            }
         }
 
         // Any node is better than one that stops, so that needs no probe.

@@ -180,6 +180,8 @@ namespace Meridian.Internal
 
         private void FinishRenewal(Result result)
         {
+            // In a slow cluster, the dials of thousands of clients may still be waiting.
+            if (result.Outcome == Outcome.Committed && _failedRenewalCount > 0) Engine.CancelNodeChange();
             _failedRenewalCount = result.Outcome == Outcome.Unknown ? _failedRenewalCount + 1 : 0;
             if (result.Outcome == Outcome.Committed) ScheduleRenewal();
             else if (result.Outcome == Outcome.Rejected) EndSession(result);

@@ -20,15 +20,16 @@ namespace Meridian.Internal
         private static readonly CultureInfo Invariant = CultureInfo.InvariantCulture;
 
         // RFC 3339. A DateTime has 7 digits of a fraction.
-        private static readonly Regex TimePattern = new(@"^(.{19})(?:\.(\d{1,7})\d*)?(?:Z|([+-]\d\d:\d\d))$");
+        private static readonly Regex TimePattern = new(@"^(.{19})(?:\.(\d{1,7})(?<extra>\d{0,2})\d*)?(?:Z|([+-]\d\d:\d\d))$");
 
         public static byte[] Encode(Exchange terms, ulong issuer) => EncodeTerms(
             "exchange", ("Issuer", issuer), ("Currency", terms.Currency), ("Price", terms.Price), ("Reward", terms.Reward),
             ("Requested", FormatStacks(terms.Requested)), ("ExpireTime", terms.ExpireTime == null ? null : FormatTime(terms.ExpireTime)));
 
-        public static byte[] Encode(Courier terms) => EncodeTerms(
+        /// <summary>With <paramref name="keepsDeadline"/>, the terms must have been read, and the stored text of the deadline is kept.</summary>
+        public static byte[] Encode(Courier terms, bool keepsDeadline = false) => EncodeTerms(
             "courier", ("Issuer", terms.Issuer), ("Recipient", terms.Recipient), ("Currency", terms.Currency), ("Reward", terms.Reward),
-            ("Collateral", terms.Collateral), ("Deadline", FormatTime(terms.Deadline)), ("PackageType", terms.PackageType),
+            ("Collateral", terms.Collateral), ("Deadline", keepsDeadline ? Quote(terms.StoredTime.Text!) : FormatTime(terms.Deadline)), ("PackageType", terms.PackageType),
             ("Shipment", terms.Shipment is var (courier, packageId, sealId, sealVersion)
                 ? FormatObject(("Courier", courier), ("PackageID", packageId), ("SealID", sealId), ("SealVersion", sealVersion))
                 : null));
@@ -47,7 +48,7 @@ namespace Meridian.Internal
                 {
                     "exchange" => DecodeExchange(terms),
                     "courier" => DecodeCourier(terms),
-                    "job" => new Job { Owner = GetId(terms, "Owner"), Outputs = { GetStacks(terms, "Outputs") }, FinishTime = GetTime(terms, "FinishTime") },
+                    "job" => new Job { Owner = GetId(terms, "Owner"), Outputs = { GetStacks(terms, "Outputs") }, FinishTime = GetTime(terms, "FinishTime"), StoredTime = GetStoredTime(terms, "FinishTime") },
                     _ => null,
                 };
             }
@@ -79,6 +80,7 @@ namespace Meridian.Internal
             Reward = GetAmount(terms, "Reward"),
             Requested = { GetStacks(terms, "Requested") },
             ExpireTime = GetTime(terms, "ExpireTime"),
+            StoredTime = GetStoredTime(terms, "ExpireTime"),
         };
 
         private static Courier DecodeCourier(XElement terms) => new()
@@ -89,6 +91,7 @@ namespace Meridian.Internal
             Reward = GetAmount(terms, "Reward"),
             Collateral = GetAmount(terms, "Collateral"),
             Deadline = GetTime(terms, "Deadline"),
+            StoredTime = GetStoredTime(terms, "Deadline"),
             PackageType = checked((uint)GetId(terms, "PackageType")),
             Shipment = FindField(terms, "Shipment", "object") is { } shipment
                 ? (GetId(shipment, "Courier"), GetId(shipment, "PackageID"), GetId(shipment, "SealID"), GetId(shipment, "SealVersion"))
@@ -110,10 +113,16 @@ namespace Meridian.Internal
         private static IEnumerable<ItemStack> GetStacks(XElement owner, string key) => (FindField(owner, key, "array")?.Elements() ?? XElement.EmptySequence).Select(
             stack => new ItemStack(checked((uint)GetId(stack, "Type")), GetAmount(stack, "Quantity"), Convert.FromBase64String(FindField(stack, "Attributes", "string")?.Value ?? "")));
 
+        private static (string Text, int ExtraNanoseconds) GetStoredTime(XElement owner, string key)
+        {
+            string text = FindField(owner, key, "string")?.Value ?? UnsetTime;
+            return (text, int.Parse(TimePattern.Match(text).Groups["extra"].Value.PadRight(2, '0'), Invariant));
+        }
+
         // A time beyond the range of DateTimeOffset saturates.
         private static DateTimeOffset? GetTime(XElement owner, string key)
         {
-            string text = FindField(owner, key, "string")?.Value ?? UnsetTime;
+            string text = GetStoredTime(owner, key).Text;
             if (text == UnsetTime) return null;
             GroupCollection parts = TimePattern.Match(text).Groups;
             long ticks = DateTime.ParseExact(parts[1].Value + parts[2].Value.PadRight(7, '0'), "yyyy-MM-dd'T'HH:mm:ssfffffff", Invariant).Ticks;
