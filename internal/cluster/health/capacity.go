@@ -53,7 +53,17 @@ func arePeersLoaded(peers []peerView, maxPercent uint8) bool {
 	return loadedCount > 0 && 2*loadedCount >= servingCount
 }
 
-// hasSevereDelay reports whether a delay in own exceeds the lower median of the peers by severeFactor times its minExcess.
+// getSevereExcess returns the excess in signal above which a node with the delays own is severely slow. A RoundTripDelay that its
+// SchedulingDelay does not explain is a full queue on its link. That queue's size bounds the delay, however much the link lacks.
+func getSevereExcess(signal Signal, own Delays) time.Duration {
+	excess := severeFactor * minExcess[signal]
+	if signal == RoundTripDelay {
+		return min(excess, minExcess[signal]+own[SchedulingDelay])
+	}
+	return excess
+}
+
+// hasSevereDelay reports whether a delay in own exceeds the lower median of the peers by getSevereExcess.
 func hasSevereDelay(own Delays, peers []peerView) bool {
 	var delays []time.Duration
 	for signal := range Signal(SignalCount) {
@@ -63,7 +73,7 @@ func hasSevereDelay(own Delays, peers []peerView) bool {
 				delays = append(delays, peer.delays[signal])
 			}
 		}
-		if slices.Sort(delays); len(delays) > 0 && own[signal] > delays[(len(delays)-1)/2]+severeFactor*minExcess[signal] {
+		if slices.Sort(delays); len(delays) > 0 && own[signal] > delays[(len(delays)-1)/2]+getSevereExcess(signal, own) {
 			return true
 		}
 	}

@@ -46,6 +46,7 @@ func TestSeverelySlowNodeIsAvoidedBesideSaturatedPeers(t *testing.T) {
 	for name, injectFault := range map[string]func(*testCluster){
 		"stopped for 80 of each 114 ms": func(c *testCluster) { c.repeatPauses(80*ms, 114*ms, duration, c.victim) },
 		"syncs of 200 ms":               func(c *testCluster) { c.victim.syncTime = 200 * ms },
+		"a link with a queue of 20 ms":  func(c *testCluster) { c.setVictimLinkDelay(20 * ms) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
@@ -59,6 +60,12 @@ func TestSeverelySlowNodeIsAvoidedBesideSaturatedPeers(t *testing.T) {
 				c.expectSlowNodes(1, victimID)
 			}
 		})
+	}
+}
+
+func TestRoundTripDelayFromSchedulingIsNotSevere(t *testing.T) {
+	if hasSevereDelay(Delays{SchedulingDelay: 30 * ms, RoundTripDelay: 40 * ms}, fastPeers) {
+		t.Error("a RoundTripDelay of 40 ms is severe beside a SchedulingDelay of 30 ms")
 	}
 }
 
