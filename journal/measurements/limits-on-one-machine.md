@@ -40,6 +40,26 @@ The overload keeps 86 to 108% of that rate, so the target of 90% is missed once,
 **Three nodes that share four cores commit about 13% less than before, in every pair.** I found that too late to attribute it. The candidates are the shorter checkpoint period, early writes, the lower bound of admission, and the accounting of work and memory.
 On 24 cores the CPU of an action rose by at most 5%, and on twelve machines it did not rise.
 
+A later series tried to attribute it: twelve builds in random order, three at a time, each with four cores for its nodes and six for its bots, under `peak --stored-scale 0 --scale 0.2 --rate 100000 --duration 10s --skip-verification`.
+A sixth round had 830 s of steal, gave 11,000 to 62,000/s, and is left out. Its four lowest figures were of 2e323e58, 0015c185, b5ec0d01 and 76fd44ce.
+
+| Build, in the order of the history | Thousands committed a second | Mean |
+|---|---|---|
+| 98d9846c | 71, 62, 71, 76, 68 | 70 |
+| 2940987d | 68, 65, 79, 76, 74 | 72 |
+| 8ad3dc4f, the bound on cold memory | 62, 64, 66, 72, 64 | 66 |
+| d2a49450, early writes | 70, 67, 76, 60, 63 | 67 |
+| 762bc5f5 | 67, 63, 69, 71, 64 | 67 |
+| 2e323e58, the work budget | 54, 64, 65, 70, 63 | 63 |
+| 0db9b047 | 66, 64, 72, 74, 67 | 68 |
+| 76fd44ce | 69, 70, 68, 78, 65 | 70 |
+| c49c269a | 58, 65, 70, 70, 70 | 67 |
+| 0086118b, the shorter checkpoint period | 60, 61, 64, 65, 63 | 63 |
+| 0015c185 | 58, 64, 65, 75, 65 | 65 |
+| b5ec0d01 | 57, 64, 67, 74, 66 | 66 |
+
+The loss is 6% in the mean here, and one build's runs differ by up to 24%. The bound on cold memory and the shorter checkpoint period each lower it in at least four of five rounds. Both fix bugs, so they stay, and this is their probable cost.
+
 ## Checks of 313d0adf
 
 | Check | Result |
