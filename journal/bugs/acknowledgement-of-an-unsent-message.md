@@ -18,3 +18,21 @@ peer has executed, and the peer has discarded those that this shard forgot recei
 **Cost.** The two shards share no transaction until the cluster is restored. A checkpoint marks a closed channel with a bit above its shard ID.
 
 **Test.** `TestChannelClosesOnceItsPeerAcknowledgesAnUnsentMessage`.
+
+## As many new messages as were lost
+
+From entry version 9 the receiver notices that case too. Each packet names the timestamp of the last message before it that has one, and the receiver keeps that of the last message that it has accepted.
+The new messages are later than the lost ones, so the first packet that reaches or follows that number differs, and is refused before any of it is executed. The same holds for the messages of an obsolete history.
+
+| Option | Result |
+|---|---|
+| A new leader sends nothing until the peer has answered | Costs a round trip at each election, and a second election loses the evidence |
+| A hash of the last message | A packet that starts after it has no evidence, and pings are all alike |
+| A running checksum of all messages | Was the plan. But messages hold error texts, which two builds may word differently, and a wrong verdict closes the channel for good |
+| The last timestamp (chosen) | Follows from the rules alone, and needs no common start at an upgrade |
+
+Lost messages without a timestamp, such as an abort, that are replaced only by others without one still pass. The lost entries stay lost: the cluster needs a restore, as before, but now says so.
+
+**Cost.** 10 bytes a packet. `BenchmarkMessage` took a median of 222 ns a message with stamps and 191 ns without, in five runs on a busy machine, for both ends together.
+
+**Tests.** `TestChannelClosesOnceItsPeerReplacesAMessage`, which fails without the stamps. `TestDeliveryIsExactlyOnceAndInOrderOverFaultyLink` shows that loss, reordering, restarts and an upgrade of either end cause no wrong verdict.

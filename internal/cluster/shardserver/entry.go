@@ -1,7 +1,6 @@
 package shardserver
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -238,8 +237,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 			s.shard.ApplyCommand(reader.Bytes(), waiter)
 		}
 	case inputPacket:
-		if err := s.shard.ApplyPacket(reader.Bytes()); errors.Is(err, channel.ErrUnsentMessage) && s.options.Logger != nil {
-			s.options.Logger.Error("ignoring a channel packet", "shard", s.id, "error", err)
+		if err := s.shard.ApplyPacket(reader.Bytes()); channel.IsLostEntry(err) && s.options.Logger != nil {
+			s.options.Logger.Error("ignoring a channel packet; the two shards share no transaction until the cluster is restored from a backup", "shard", s.id, "error", err)
 		}
 	case inputTick:
 		s.ticks.inFlight = false

@@ -18,6 +18,14 @@ const SilenceThresholdMs = 500
 // ErrUnsentMessage reports a well-formed packet from a peer that has received more than this shard has sent, or once had.
 var ErrUnsentMessage = errors.New("the peer has acknowledged a message that was not sent, so this shard has lost committed entries")
 
+// ErrReplacedMessage reports a well-formed packet from a peer that has used the number of an accepted message for another.
+var ErrReplacedMessage = errors.New("the peer has sent two different messages with one number, so it has lost committed entries")
+
+// IsLostEntry reports whether err is ErrUnsentMessage or ErrReplacedMessage.
+func IsLostEntry(err error) bool {
+	return errors.Is(err, ErrUnsentMessage) || errors.Is(err, ErrReplacedMessage)
+}
+
 // Set holds one shard's ends of its channels. It is replicated state: every replica queues the same
 // messages, and changes it only while applying the log.
 //
@@ -34,6 +42,8 @@ type Set struct {
 	silentCount int
 	// sentHash is the result of TakeDigest.
 	sentHash uint64
+	// readTimestamp is the argument of SetTimestampReader.
+	readTimestamp func(message []byte) uint64
 }
 
 type peer struct {
@@ -52,6 +62,8 @@ type peer struct {
 	probeNumber, probeAgeMs uint64
 	// roundTripMs is the estimate of RecordRoundTrip.
 	roundTripMs uint64
+	// receivedStamp and acknowledgedStamp are the stamps of the messages received and acknowledged: see stamps.go.
+	receivedStamp, acknowledgedStamp uint64
 	// isClosed stops all packets to and from the peer: see Close.
 	isClosed bool
 
@@ -108,21 +120,39 @@ func (s *Set) GrowOutbox(destination command.ShardID, sizeBytes int) {
 	p.outbox = slices.Grow(p.outbox, sizeBytes)
 }
 
-func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber uint64) {
-	return reader.Uint(), reader.Uint(), reader.Uint()
+// packetHeader precedes the messages of a packet. previousStamp is the stamp of the message before firstNumber.
+type packetHeader struct{ source, acknowledged, firstNumber, previousStamp uint64 }
+
+func readPacketHeader(reader *codec.Reader) packetHeader {
+	header := packetHeader{source: reader.Uint(), acknowledged: reader.Uint(), firstNumber: reader.Uint()}
+	if header.source&stampFlag != 0 {
+		header.source, header.previousStamp = header.source&^stampFlag, reader.Fixed64()
+	}
+	return header
+}
+
+func (h packetHeader) append(buffer []byte) []byte {
+	if h.previousStamp != 0 {
+		h.source |= stampFlag
+	}
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.source), h.acknowledged), h.firstNumber)
+	if h.previousStamp != 0 {
+		buffer = codec.AppendFixed64(buffer, h.previousStamp)
+	}
+	return buffer
 }
 
 // PeekPacketHeader returns the sender of packet, the last message that it acknowledges, and the number of its first message.
 func PeekPacketHeader(packet []byte) (source command.ShardID, acknowledged, firstNumber uint64) {
 	reader := codec.NewReader(packet)
-	sourceID, acknowledged, firstNumber := readPacketHeader(&reader)
-	return command.ShardID(sourceID), acknowledged, firstNumber
+	header := readPacketHeader(&reader)
+	return command.ShardID(header.source), header.acknowledged, header.firstNumber
 }
 
 // VisitMessages calls visit for each message of packet, duplicates included.
 func VisitMessages(packet []byte, visit func(message []byte)) {
 	reader := codec.NewReader(packet)
-	for _, _, firstNumber := readPacketHeader(&reader); firstNumber != queryPacketNumber && reader.Len() > 0; {
+	for header := readPacketHeader(&reader); header.firstNumber != queryPacketNumber && reader.Len() > 0; {
 		visit(reader.Bytes())
 	}
 }
@@ -130,9 +160,8 @@ func VisitMessages(packet []byte, visit func(message []byte)) {
 // Prefetch starts to load both ends of the outbox for the source of packet into the CPU cache. Receive
 // reads the acknowledged messages, and most new ones cause a reply.
 func (s *Set) Prefetch(packet []byte) {
-	reader := codec.NewReader(packet)
-	source, acknowledged, _ := readPacketHeader(&reader)
-	if p := s.findPeer(command.ShardID(source)); p != nil {
+	source, acknowledged, _ := PeekPacketHeader(packet)
+	if p := s.findPeer(source); p != nil {
 		cpucache.PrefetchCapacity(p.outbox[p.head:], int(min(acknowledged-p.acknowledged, maxPrefetchMessageCount))*typicalMessageBytes)
 		cpucache.PrefetchCapacity(p.outbox[len(p.outbox):], 2*typicalMessageBytes)
 	}
@@ -142,11 +171,15 @@ func (s *Set) Prefetch(packet []byte) {
 // messages alias packet.
 func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, message []byte)) error {
 	reader := codec.NewReader(packet)
-	source, acknowledged, number := readPacketHeader(&reader)
+	header := readPacketHeader(&reader)
+	source, acknowledged, number := header.source, header.acknowledged, header.firstNumber
 	if reader.Err() != nil || source == 0 || source > maxShardID {
 		return codec.ErrMalformed
 	}
 	p := s.ensurePeer(command.ShardID(source))
+	if s.replacesReceivedMessage(p, header, reader) {
+		return fmt.Errorf("shard %d, at or before message %d: %w", source, p.received, ErrReplacedMessage)
+	}
 	if acknowledged > p.queued || p.isClosed {
 		return fmt.Errorf("shard %d: %w", source, ErrUnsentMessage)
 	}
@@ -161,14 +194,14 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 		}
 		p.transmission.owesAcknowledgement = true
 		if number == p.received+1 {
-			p.received++
+			p.received, p.receivedStamp = p.received+1, s.getNextStamp(p.receivedStamp, message)
 			deliver(p.shard, message)
 		}
 	}
 	return nil
 }
 
-// Close ends the exchange with shard for good, after ErrUnsentMessage. That shard would acknowledge the next messages as
+// Close ends the exchange with shard for good, after an error that IsLostEntry accepts. One of the two would acknowledge further messages as
 // duplicates of the lost ones, without executing them. They now stay in the outbox, and each shard finds the other silent.
 func (s *Set) Close(shard command.ShardID) { s.ensurePeer(shard).isClosed = true }
 
@@ -178,6 +211,8 @@ const (
 	closedFlag = maxShardID + 1
 	// roundTripFlag is added to it if roundTripMs follows the outbox.
 	roundTripFlag = closedFlag << 1
+	// stampFlag is added to it if the two stamps follow that, and to the source of a packet that has a stamp.
+	stampFlag = roundTripFlag << 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
 	maxIdleOutboxBytes      = 1 << 20
 	maxPrefetchMessageCount = 32
@@ -190,7 +225,7 @@ func (s *Set) trimOutbox(p *peer, acknowledged uint64) {
 	}
 	reader := codec.NewReader(p.outbox[p.head:])
 	for ; p.acknowledged < acknowledged; p.acknowledged++ {
-		reader.Bytes()
+		p.acknowledgedStamp = s.getNextStamp(p.acknowledgedStamp, reader.Bytes())
 	}
 	trimmedBytes := len(p.outbox) - p.head - reader.Len()
 	p.head += trimmedBytes
@@ -200,7 +235,7 @@ func (s *Set) trimOutbox(p *peer, acknowledged uint64) {
 			p.outbox = nil
 		}
 	}
-	p.transmission.recordAcknowledgement(acknowledged, trimmedBytes)
+	p.recordAcknowledgement(trimmedBytes)
 	if p.waitedMs >= SilenceThresholdMs {
 		s.silentCount--
 	}
@@ -295,12 +330,18 @@ func (s *Set) Append(buffer []byte) []byte {
 		if p.roundTripMs != 0 {
 			flaggedID |= roundTripFlag
 		}
+		if p.receivedStamp|p.acknowledgedStamp != 0 {
+			flaggedID |= stampFlag
+		}
 		for _, value := range [...]uint64{flaggedID, p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
 			buffer = codec.AppendUint(buffer, value)
 		}
 		buffer = codec.AppendBytes(buffer, p.outbox[p.head:])
 		if flaggedID&roundTripFlag != 0 {
 			buffer = codec.AppendUint(buffer, p.roundTripMs)
+		}
+		if flaggedID&stampFlag != 0 {
+			buffer = codec.AppendFixed64(codec.AppendFixed64(buffer, p.receivedStamp), p.acknowledgedStamp)
 		}
 	}
 	return buffer
@@ -318,6 +359,9 @@ func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
 		p.outbox = slices.Clone(reader.Bytes())
 		if flaggedID&roundTripFlag != 0 {
 			p.roundTripMs = reader.Uint()
+		}
+		if flaggedID&stampFlag != 0 {
+			p.receivedStamp, p.acknowledgedStamp = reader.Fixed64(), reader.Fixed64()
 		}
 	}
 	s.AdvanceTime(0)

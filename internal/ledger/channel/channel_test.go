@@ -37,6 +37,16 @@ func (e *testEnd) restart() {
 	e.transmitter = NewTransmitter(e.set, e)
 }
 
+// beginEntry gives every third message no timestamp, if the entry has stamps.
+func (e *testEnd) beginEntry(hasStamps bool) {
+	if e.set.SetTimestampReader(nil); hasStamps {
+		e.set.SetTimestampReader(func(message []byte) uint64 {
+			number := binary.LittleEndian.Uint64(message)
+			return number * min(1, number%3)
+		})
+	}
+}
+
 func (e *testEnd) receive(t *testing.T, packet []byte) {
 	err := e.set.Receive(packet, func(_ command.ShardID, message []byte) {
 		if number := binary.LittleEndian.Uint64(message); number != e.receivedCount {
@@ -56,9 +66,12 @@ func TestDeliveryIsExactlyOnceAndInOrderOverFaultyLink(t *testing.T) {
 		ends[0].restart()
 		ends[1].restart()
 		var now time.Duration
-		for range 2000 {
+		for step := range 2000 {
 			index := random.IntN(2)
 			from, to := ends[index], ends[1-index]
+			// The two ends begin to use stamps at different steps, or never.
+			ends[0].beginEntry(step >= int(seed)*80)
+			ends[1].beginEntry(step >= int(seed)*70)
 			switch action := random.IntN(100); {
 			case action < 40:
 				padding := make([]byte, random.IntN(1<<random.IntN(17)))

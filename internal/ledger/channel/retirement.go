@@ -3,7 +3,6 @@ package channel
 import (
 	"slices"
 
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -21,7 +20,7 @@ func (s *Set) BuildFinalPacket(destination command.ShardID) []byte {
 	if p == nil {
 		p = &peer{}
 	}
-	packet := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, uint64(s.self)), p.received), p.acknowledged+1)
+	packet := packetHeader{uint64(s.self), p.received, p.acknowledged + 1, p.acknowledgedStamp}.append(nil)
 	return append(packet, p.outbox[p.head:]...)
 }
 

@@ -33,6 +33,8 @@ type transmission struct {
 	// sent is the number of the last message sent, and sentBytes the size of those still in the outbox.
 	sent      uint64
 	sentBytes int
+	// sentStamp is the stamp of the message sent.
+	sentStamp uint64
 	// probing limits the window to one packet, from a retransmission until the next acknowledgement.
 	probing             bool
 	owesAcknowledgement bool
@@ -47,11 +49,16 @@ type transmission struct {
 func (p *peer) rewind(isProbing bool) {
 	state := &p.transmission
 	state.sent, state.sentBytes, state.probing, state.query.lastNumber = p.acknowledged, 0, isProbing, 0
+	state.sentStamp = p.acknowledgedStamp
 }
 
-func (t *transmission) recordAcknowledgement(acknowledged uint64, trimmedBytes int) {
-	t.sent, t.sentBytes = max(t.sent, acknowledged), max(0, t.sentBytes-trimmedBytes)
-	t.probing, t.madeProgress = false, true
+// recordAcknowledgement follows a rise of p.acknowledged.
+func (p *peer) recordAcknowledgement(trimmedBytes int) {
+	state := &p.transmission
+	if p.acknowledged >= state.sent {
+		state.sent, state.sentStamp = p.acknowledged, p.acknowledgedStamp
+	}
+	state.sentBytes, state.probing, state.madeProgress = max(0, state.sentBytes-trimmedBytes), false, true
 }
 
 // Transmitter sends a Set's messages and acknowledgements for one period of leadership.
@@ -65,7 +72,7 @@ type Transmitter struct {
 // NewTransmitter returns a Transmitter that assumes that no unacknowledged message was sent.
 func NewTransmitter(set *Set, link Link) *Transmitter {
 	for _, p := range set.active {
-		p.transmission = transmission{sent: p.acknowledged, owesAcknowledgement: true}
+		p.transmission = transmission{sent: p.acknowledged, sentStamp: p.acknowledgedStamp, owesAcknowledgement: true}
 	}
 	return &Transmitter{set: set, link: link}
 }
@@ -136,17 +143,17 @@ func (t *Transmitter) sendMessages(p *peer) {
 		t.sendPacket(p, state.sent+1, unsent)
 		state.madeProgress = state.madeProgress || state.sentBytes == 0
 		state.sent, state.sentBytes = state.sent+count, state.sentBytes+len(unsent)
+		state.sentStamp = t.set.getLastStamp(state.sentStamp, codec.NewReader(unsent), count)
 	}
 }
 
-// sendPacket sends the source shard, the acknowledgement, firstNumber, and messages.
+// sendPacket sends messages, which follow the last one that was sent unless firstNumber is queryPacketNumber.
 func (t *Transmitter) sendPacket(p *peer, firstNumber uint64, messages []byte) {
 	if p.isClosed {
 		return
 	}
-	t.packet = codec.AppendUint(t.packet[:0], uint64(t.set.self))
-	t.packet = codec.AppendUint(codec.AppendUint(t.packet, p.received), firstNumber)
-	t.packet = append(t.packet, messages...)
+	header := packetHeader{source: uint64(t.set.self), acknowledged: p.received, firstNumber: firstNumber, previousStamp: p.transmission.sentStamp}
+	t.packet = append(header.append(t.packet[:0]), messages...)
 	p.transmission.owesAcknowledgement = false
 	t.link.SendPacket(p.shard, t.packet)
 }

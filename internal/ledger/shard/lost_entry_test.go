@@ -46,3 +46,33 @@ func TestChannelClosesOnceItsPeerAcknowledgesAnUnsentMessage(t *testing.T) {
 		c.requireCode(payment, meridianv1.Code_CODE_OK)
 	}
 }
+
+// Shard 1 loses the entry that sent a payment, and sends others with the same number and the next before it hears from shard 2.
+// Shard 2 gets them all, only the last, or only a later packet.
+func TestChannelClosesOnceItsPeerReplacesAMessage(t *testing.T) {
+	for _, test := range []struct{ paymentCount, droppedPacketCount int }{{1, 0}, {2, 0}, {2, 1}, {1, 1}} {
+		c := newTestCluster(t)
+		payee, forgetful, receiver := c.newAccount(2, 0), c.shards[1], c.shards[2]
+		payers := []uint64{c.newAccount(1, 10), c.newAccount(1, 10)}
+		forgetful.saveCheckpoint()
+		c.submit(c.newTransaction(payers[0], pay(payers[0], payee, 1)))
+		c.deliver(1, 2)
+		forgetful.open(1)
+		clear(c.packets)
+		c.tick(1, 1)
+		for _, payer := range payers[:test.paymentCount] {
+			c.submit(c.newTransaction(payer, pay(payer, payee, 5)))
+		}
+		link := [2]command.ShardID{1, 2}
+		if c.packets[link] = c.packets[link][test.droppedPacketCount:]; len(c.packets[link]) == 0 {
+			c.submit(c.newTransaction(payers[1], pay(payers[1], payee, 5)))
+		}
+		receiver.restart()
+		var err error
+		receiver.applyEntry(func() { err = receiver.ApplyPacket(c.packets[link][0]) })
+		if !errors.Is(err, channel.ErrReplacedMessage) || !receiver.Channels().HasClosedPeer() {
+			t.Fatalf("%+v: error %v, expected ErrReplacedMessage and a closed channel", test, err)
+		}
+		c.requireBalance(payee, 1)
+	}
+}

@@ -132,7 +132,7 @@ func (s *Shard) handleMerged(reader *codec.Reader) {
 		packet := reader.Bytes()
 		parent, _, _ := channel.PeekPacketHeader(packet)
 		switch err := s.channels.Receive(packet, s.executeMessage); {
-		case errors.Is(err, channel.ErrUnsentMessage):
+		case channel.IsLostEntry(err):
 			s.channels.Close(parent)
 		case err != nil:
 			reader.Fail()

@@ -4,7 +4,6 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -196,6 +195,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	if s.entryVersion = version; version < command.EntryVersion4 {
 		s.feeBooks.nextSlot, s.feeBooks.indexedSlots = 0, nil
 	}
+	s.channels.SetTimestampReader(getTimestampReader(version))
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
@@ -255,7 +255,7 @@ func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 }
 
 // ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards. It returns
-// channel.ErrUnsentMessage for a packet that it ignores. Any other error is a Failure.
+// an error that channel.IsLostEntry accepts for a packet that it ignores. Any other error is a Failure.
 func (s *Shard) ApplyPacket(packet []byte) error {
 	if source, _, _ := channel.PeekPacketHeader(packet); s.isUnreachable(source) {
 		return nil
@@ -264,7 +264,7 @@ func (s *Shard) ApplyPacket(packet []byte) error {
 		s.channels.RecordRoundTrip(packet)
 	}
 	err := s.channels.Receive(packet, s.applyMessage)
-	if err != nil && !errors.Is(err, channel.ErrUnsentMessage) {
+	if err != nil && !channel.IsLostEntry(err) {
 		s.fail(fmt.Errorf("channel packet of %d bytes: %w", len(packet), err))
 	} else if err != nil && s.entryVersion >= command.EntryVersion4 {
 		source, _, _ := channel.PeekPacketHeader(packet)
