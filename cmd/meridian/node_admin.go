@@ -106,8 +106,8 @@ func newConfirmDiskCommand() *cobra.Command {
 		}
 		return err
 	})
-	command.Long = "Declare that a node's disk was not restored from an image since it last ran, so that its suspect replicas\n" +
-		"vote again. Use it only when `meridian status` asks for it. A wrong declaration can lose committed actions."
+	command.Long = "Declare that a node's disk was not restored from an image since it last ran, so that its suspect replicas,\n" +
+		"and those that have stopped for a second history, vote again. Use it only when `meridian status` asks for it.\nA wrong declaration can lose committed actions."
 	return command
 }
 

@@ -284,6 +284,8 @@ type NodeUsage struct {
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
 	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
 	ObsoleteGroups []uint32 `protobuf:"varint,61,rep,packed,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	// The nodes that have, in the last minute, sent a topology of another history, of which neither is known to be obsolete.
+	ConflictingTopologyNodes []uint32 `protobuf:"varint,62,rep,packed,name=conflicting_topology_nodes,json=conflictingTopologyNodes,proto3" json:"conflicting_topology_nodes,omitempty"`
 	// The running peers that this node does not find at the client addresses that they advertise.
 	WrongAddresses []*WrongAddress `protobuf:"bytes,90,rep,name=wrong_addresses,json=wrongAddresses,proto3" json:"wrong_addresses,omitempty"`
 	// The AuthorityState.step that the node has stored.
@@ -555,6 +557,13 @@ func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
 func (x *NodeUsage) GetObsoleteGroups() []uint32 {
 	if x != nil {
 		return x.ObsoleteGroups
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetConflictingTopologyNodes() []uint32 {
+	if x != nil {
+		return x.ConflictingTopologyNodes
 	}
 	return nil
 }
@@ -1204,10 +1213,12 @@ type TopologyBranch struct {
 	// The indexes of the branch's log entry, and of the configuration in effect there.
 	LogIndex           uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	ConfigurationIndex uint64 `protobuf:"varint,3,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
-	// The leader's wall time in Unix nanoseconds.
-	Time          int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The leader's wall time in Unix nanoseconds, negated if that configuration was not known to be committed.
+	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The slot_map_version before the branch, or 0 if an earlier release recorded it.
+	SlotMapVersion uint64 `protobuf:"varint,5,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TopologyBranch) Reset() {
@@ -1264,6 +1275,13 @@ func (x *TopologyBranch) GetConfigurationIndex() uint64 {
 func (x *TopologyBranch) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *TopologyBranch) GetSlotMapVersion() uint64 {
+	if x != nil {
+		return x.SlotMapVersion
 	}
 	return 0
 }
@@ -2351,6 +2369,10 @@ type ReplicaReport struct {
 	DamagedMemory bool `protobuf:"varint,30,opt,name=damaged_memory,json=damagedMemory,proto3" json:"damaged_memory,omitempty"`
 	// Only from a leader: the nodes whose digests differ from its own, while no digest has a majority.
 	DisputingNodes []uint32 `protobuf:"varint,31,rep,packed,name=disputing_nodes,json=disputingNodes,proto3" json:"disputing_nodes,omitempty"`
+	// The replica has stopped, because the group has a second history and neither is known to be obsolete.
+	HasConflict bool `protobuf:"varint,32,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
+	// The nodes of that history's members, if they are known.
+	ConflictingNodes []uint32 `protobuf:"varint,33,rep,packed,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
 	// Only from the leader of a shard.
 	Load *ShardLoad `protobuf:"bytes,70,opt,name=load,proto3" json:"load,omitempty"`
 	// The ShardMerge for which the replica has prepared its files, or 0.
@@ -2529,6 +2551,20 @@ func (x *ReplicaReport) GetDamagedMemory() bool {
 func (x *ReplicaReport) GetDisputingNodes() []uint32 {
 	if x != nil {
 		return x.DisputingNodes
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetHasConflict() bool {
+	if x != nil {
+		return x.HasConflict
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetConflictingNodes() []uint32 {
+	if x != nil {
+		return x.ConflictingNodes
 	}
 	return nil
 }
@@ -3411,7 +3447,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xf1\r\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xaf\x0e\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -3448,7 +3484,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
 	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
-	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12B\n" +
+	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12<\n" +
+	"\x1aconflicting_topology_nodes\x18> \x03(\rR\x18conflictingTopologyNodes\x12B\n" +
 	"\x0fwrong_addresses\x18Z \x03(\v2\x19.meridian.v1.WrongAddressR\x0ewrongAddresses\x12%\n" +
 	"\x0eauthority_step\x18[ \x01(\rR\rauthorityStep\x121\n" +
 	"\x14outdated_credentials\x18\\ \x03(\x04R\x13outdatedCredentials\x121\n" +
@@ -3502,12 +3539,13 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\x124\n" +
 	"\x06policy\x18F \x01(\v2\x1c.meridian.v1.PlacementPolicyR\x06policy\x12@\n" +
 	"\x0eretired_shards\x18G \x03(\v2\x19.meridian.v1.RetiredShardR\rretiredShards\x129\n" +
-	"\tauthority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateR\tauthority\"\x8c\x01\n" +
+	"\tauthority\x18Z \x01(\v2\x1b.meridian.v1.AuthorityStateR\tauthority\"\xb6\x01\n" +
 	"\x0eTopologyBranch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12/\n" +
 	"\x13configuration_index\x18\x03 \x01(\x04R\x12configurationIndex\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x10R\x04time\"\xd1\x02\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x12(\n" +
+	"\x10slot_map_version\x18\x05 \x01(\x04R\x0eslotMapVersion\"\xd1\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -3603,7 +3641,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x12%\n" +
 	"\x0estored_version\x18\x15 \x01(\rR\rstoredVersion\x12\x1a\n" +
 	"\bstopping\x18\x16 \x01(\bR\bstopping\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\xc6\x06\n" +
+	"\fsilent_nodes\x18\x17 \x03(\rR\vsilentNodes\"\x96\a\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3627,7 +3665,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\flacks_backup\x18\x11 \x01(\bR\vlacksBackup\x12#\n" +
 	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\x12%\n" +
 	"\x0edamaged_memory\x18\x1e \x01(\bR\rdamagedMemory\x12'\n" +
-	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\x12*\n" +
+	"\x0fdisputing_nodes\x18\x1f \x03(\rR\x0edisputingNodes\x12!\n" +
+	"\fhas_conflict\x18  \x01(\bR\vhasConflict\x12+\n" +
+	"\x11conflicting_nodes\x18! \x03(\rR\x10conflictingNodes\x12*\n" +
 	"\x04load\x18F \x01(\v2\x16.meridian.v1.ShardLoadR\x04load\x12%\n" +
 	"\x0eprepared_merge\x18G \x01(\x06R\rpreparedMerge\x12!\n" +
 	"\ffrozen_index\x18H \x01(\x04R\vfrozenIndex\x12\x1f\n" +

@@ -127,6 +127,11 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 		copy(tmpContainer, rhs)
 		r.ObsoleteGroups = tmpContainer
 	}
+	if rhs := m.ConflictingTopologyNodes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ConflictingTopologyNodes = tmpContainer
+	}
 	if rhs := m.WrongAddresses; rhs != nil {
 		tmpContainer := make([]*WrongAddress, len(rhs))
 		for k, v := range rhs {
@@ -347,6 +352,7 @@ func (m *TopologyBranch) CloneVT() *TopologyBranch {
 	r.LogIndex = m.LogIndex
 	r.ConfigurationIndex = m.ConfigurationIndex
 	r.Time = m.Time
+	r.SlotMapVersion = m.SlotMapVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -691,6 +697,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LacksBackup = m.LacksBackup
 	r.LacksArchive = m.LacksArchive
 	r.DamagedMemory = m.DamagedMemory
+	r.HasConflict = m.HasConflict
 	r.Load = m.Load.CloneVT()
 	r.PreparedMerge = m.PreparedMerge
 	r.FrozenIndex = m.FrozenIndex
@@ -711,6 +718,11 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DisputingNodes = tmpContainer
+	}
+	if rhs := m.ConflictingNodes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ConflictingNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1214,6 +1226,15 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 			return false
 		}
 	}
+	if len(this.ConflictingTopologyNodes) != len(that.ConflictingTopologyNodes) {
+		return false
+	}
+	for i, vx := range this.ConflictingTopologyNodes {
+		vy := that.ConflictingTopologyNodes[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.CoreCount != that.CoreCount {
 		return false
 	}
@@ -1597,6 +1618,9 @@ func (this *TopologyBranch) EqualVT(that *TopologyBranch) bool {
 		return false
 	}
 	if this.Time != that.Time {
+		return false
+	}
+	if this.SlotMapVersion != that.SlotMapVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2166,6 +2190,18 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	}
 	for i, vx := range this.DisputingNodes {
 		vy := that.DisputingNodes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasConflict != that.HasConflict {
+		return false
+	}
+	if len(this.ConflictingNodes) != len(that.ConflictingNodes) {
+		return false
+	}
+	for i, vx := range this.ConflictingNodes {
+		vy := that.ConflictingNodes[i]
 		if vx != vy {
 			return false
 		}
@@ -3011,14 +3047,14 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if len(m.ObsoleteGroups) > 0 {
+	if len(m.ConflictingTopologyNodes) > 0 {
 		var pksize4 int
-		for _, num := range m.ObsoleteGroups {
+		for _, num := range m.ConflictingTopologyNodes {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.ObsoleteGroups {
+		for _, num := range m.ConflictingTopologyNodes {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3028,6 +3064,28 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.ObsoleteGroups) > 0 {
+		var pksize6 int
+		for _, num := range m.ObsoleteGroups {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.ObsoleteGroups {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -3041,22 +3099,22 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe0
 	}
 	if len(m.DetouredPeers) > 0 {
-		var pksize6 int
+		var pksize8 int
 		for _, num := range m.DetouredPeers {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize8
+		j7 := i
 		for _, num := range m.DetouredPeers {
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j7++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -3134,22 +3192,22 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if len(m.SealedShards) > 0 {
-		var pksize8 int
+		var pksize10 int
 		for _, num := range m.SealedShards {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize8
-		j7 := i
+		i -= pksize10
+		j9 := i
 		for _, num := range m.SealedShards {
 			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j7++
+				j9++
 			}
-			dAtA[j7] = uint8(num)
-			j7++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3175,22 +3233,22 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb8
 	}
 	if len(m.LatencyCounts) > 0 {
-		var pksize10 int
+		var pksize12 int
 		for _, num := range m.LatencyCounts {
-			pksize10 += protohelpers.SizeOfVarint(uint64(num))
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize10
-		j9 := i
+		i -= pksize12
+		j11 := i
 		for _, num := range m.LatencyCounts {
 			for num >= 1<<7 {
-				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j9++
+				j11++
 			}
-			dAtA[j9] = uint8(num)
-			j9++
+			dAtA[j11] = uint8(num)
+			j11++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3838,6 +3896,11 @@ func (m *TopologyBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlotMapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotMapVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Time != 0 {
 		i -= 8
@@ -4887,14 +4950,14 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if len(m.DisputingNodes) > 0 {
+	if len(m.ConflictingNodes) > 0 {
 		var pksize2 int
-		for _, num := range m.DisputingNodes {
+		for _, num := range m.ConflictingNodes {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.DisputingNodes {
+		for _, num := range m.ConflictingNodes {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -4904,6 +4967,40 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.HasConflict {
+		i--
+		if m.HasConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.DisputingNodes) > 0 {
+		var pksize4 int
+		for _, num := range m.DisputingNodes {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.DisputingNodes {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -5003,22 +5100,22 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x58
 	}
 	if len(m.AwaitedNodes) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.AwaitedNodes {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num := range m.AwaitedNodes {
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -6070,6 +6167,13 @@ func (m *NodeUsage) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.ConflictingTopologyNodes) > 0 {
+		l = 0
+		for _, e := range m.ConflictingTopologyNodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.CoreCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoreCount))
 	}
@@ -6331,6 +6435,9 @@ func (m *TopologyBranch) SizeVT() (n int) {
 	}
 	if m.Time != 0 {
 		n += 9
+	}
+	if m.SlotMapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotMapVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6787,6 +6894,16 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if len(m.DisputingNodes) > 0 {
 		l = 0
 		for _, e := range m.DisputingNodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasConflict {
+		n += 3
+	}
+	if len(m.ConflictingNodes) > 0 {
+		l = 0
+		for _, e := range m.ConflictingNodes {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -8387,6 +8504,82 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ObsoleteGroups", wireType)
 			}
+		case 62:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ConflictingTopologyNodes = append(m.ConflictingTopologyNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ConflictingTopologyNodes) == 0 {
+					m.ConflictingTopologyNodes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ConflictingTopologyNodes = append(m.ConflictingTopologyNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingTopologyNodes", wireType)
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoreCount", wireType)
@@ -9954,6 +10147,25 @@ func (m *TopologyBranch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Time = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotMapVersion", wireType)
+			}
+			m.SlotMapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotMapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12980,6 +13192,102 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisputingNodes", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConflict = bool(v != 0)
+		case 33:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ConflictingNodes = append(m.ConflictingNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ConflictingNodes) == 0 {
+					m.ConflictingNodes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ConflictingNodes = append(m.ConflictingNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingNodes", wireType)
 			}
 		case 70:
 			if wireType != 2 {

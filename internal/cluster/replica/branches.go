@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,13 +17,14 @@ import (
 // logs a branch entry, before any proposal. The list of committed branches is the identity of a history. It is part of the configuration,
 // and so of each checkpoint and of each message that names a configuration.
 //
-// Of two histories, the first branches that they do not share decide which is obsolete, whatever either has committed since. The
-// obsolete one starts with a branch under a former configuration. At that point the other one has
+// The first branches that two histories do not share can show which is obsolete, whatever either has committed since. The obsolete one
+// starts with a branch under a former configuration, and the other one has
 //
-//   - no branch, or one under a later configuration; or
-//   - a branch under the same configuration. That preceded the change which made the voters former, and so the obsolete branch.
+//   - changed its members beyond that configuration before any branch of its own, so without a recovery; or
+//   - a branch under the same configuration, and is the only one that has changed its members since.
 //
-// Only the second case uses the clocks. It is otherwise symmetric: both histories resumed from copies of the same disks.
+// Nothing else orders two histories, and no clock does. If both have resumed from copies of the same disks and then moved, they are
+// symmetric, and conflict.go stops both.
 
 // entryBranch is the type of a branch entry. The library passes it through like raftpb.EntryNormal. Its data is Branch.Time.
 const entryBranch raftpb.EntryType = 3
@@ -33,27 +33,48 @@ const entryBranch raftpb.EntryType = 3
 type Branch struct {
 	// Index is that of the entry, and ConfigurationIndex that of the configuration in effect there.
 	Index, ConfigurationIndex uint64
-	// Time is the leader's wall time in Unix nanoseconds, which also distinguishes two branches at one index.
+	// Time distinguishes two branches at one index. It is the leader's wall time in Unix nanoseconds, negated if the recovery did not
+	// know the configuration to be committed. The history from which the disks were copied may have abandoned that change.
 	Time int64
 }
 
-// Outranks reports whether the history of b is kept, if b and other are the first branches that two histories do not share.
+// Outranks reports whether the history of b is kept, whatever either has committed since, if b and other are the first branches that
+// two histories do not share.
 func (b Branch) Outranks(other Branch) bool {
-	return cmp.Or(cmp.Compare(other.ConfigurationIndex, b.ConfigurationIndex), cmp.Compare(b.Time, other.Time), cmp.Compare(other.Index, b.Index)) < 0
+	return b.Time >= 0 && b.ConfigurationIndex > other.ConfigurationIndex
 }
 
-// supersedes reports whether other belongs to an obsolete history, given that c is committed. That needs a change of members in c since
-// the fork, so a single replica never ends the history of a quorum of the same voters. A configuration that is only an index proves nothing.
-func (c configuration) supersedes(other configuration) bool {
-	sharedCount := 0
-	for sharedCount < min(len(c.branches), len(other.branches)) && c.branches[sharedCount] == other.branches[sharedCount] {
-		sharedCount++
+func (c configuration) countSharedBranches(other configuration) (count int) {
+	for count < min(len(c.branches), len(other.branches)) && c.branches[count] == other.branches[count] {
+		count++
 	}
-	if sharedCount == len(other.branches) || len(c.voters) == 0 {
+	return count
+}
+
+// hasLeft reports whether c, which is committed, is of another history than other, and has changed its members since other forked.
+// A single replica thus never ends or stops the history of a quorum of the same voters. A configuration that is only an index proves nothing.
+func (c configuration) hasLeft(other configuration) bool {
+	sharedCount := c.countSharedBranches(other)
+	return sharedCount < len(other.branches) && len(c.voters) > 0 && c.index > other.branches[sharedCount].ConfigurationIndex
+}
+
+// supersedes reports whether other belongs to an obsolete history, given that c is committed and that each recovery has logged a branch.
+func (c configuration) supersedes(other configuration) bool {
+	if !c.hasLeft(other) {
 		return false
 	}
-	fork := other.branches[sharedCount]
-	return c.index > fork.ConfigurationIndex && (sharedCount == len(c.branches) || c.branches[sharedCount].Outranks(fork))
+	sharedCount := c.countSharedBranches(other)
+	if sharedCount == len(c.branches) {
+		return true
+	}
+	own, fork := c.branches[sharedCount], other.branches[sharedCount]
+	return own.Outranks(fork) || own.Time >= 0 && own.ConfigurationIndex == fork.ConfigurationIndex && other.index == fork.ConfigurationIndex
+}
+
+// provesObsolete is present.supersedes(other), unless either may have resumed without a branch, from disks before cluster version 5.
+func (h *Host) provesObsolete(present, other configuration) bool {
+	topology := h.options.Topology
+	return present.supersedes(other) && (present.countSharedBranches(other) > 0 || topology == nil || topology.HasAlwaysLoggedBranches())
 }
 
 // isNewerThan compares the indexes, unless one of the configurations supersedes the other.
@@ -74,8 +95,23 @@ func (g *group) proposeBranchIfDue() {
 		}
 	}
 	g.leading.barrierIndex++
-	entry := &raftpb.Entry{Type: entryBranch.Enum(), Data: codec.AppendFixed64(nil, uint64(g.host.runtime.WallTime()))}
+	branchTime := max(g.host.runtime.WallTime(), 1)
+	if g.getLastLoggedConfigurationIndex() > g.witnesses.recoveredConfigurationIndex {
+		branchTime = -branchTime
+	}
+	entry := &raftpb.Entry{Type: entryBranch.Enum(), Data: codec.AppendFixed64(nil, uint64(branchTime))}
 	g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.replica)), Entries: []*raftpb.Entry{entry}})
+}
+
+// getLastLoggedConfigurationIndex returns the index of the configuration that is in effect once the whole log is committed.
+func (g *group) getLastLoggedConfigurationIndex() uint64 {
+	lastIndex := g.configuration.index
+	for index, entry := range g.log.configurationChanges {
+		if entry.GetType() != entryBranch {
+			lastIndex = max(lastIndex, index)
+		}
+	}
+	return lastIndex
 }
 
 func (g *group) applyBranch(entry *raftpb.Entry) {

@@ -106,6 +106,16 @@ func TestRecoveryEndsOnceAWitnessTopologyIsReplaced(t *testing.T) {
 	c.writeValues(1)
 }
 
+func TestOnlyHistoryThatChangedItsMembersSupersedesAtAnyTime(t *testing.T) {
+	unchanged := configuration{index: 10, voters: []ID{InitialID(1)}, branches: []Branch{{20, 10, 300}}}
+	for _, branchTime := range []int64{200, 400} {
+		moved := configuration{index: 30, voters: []ID{InitialID(2)}, branches: []Branch{{21, 10, branchTime}}}
+		if !moved.supersedes(unchanged) || unchanged.supersedes(moved) {
+			t.Errorf("branch time %d: expected that only the moved history supersedes", branchTime)
+		}
+	}
+}
+
 func TestBranchesDecideWhichConfigurationIsObsolete(t *testing.T) {
 	newConfiguration := func(index uint64, branches ...Branch) configuration {
 		return configuration{index: index, voters: []ID{InitialID(1)}, branches: branches}
@@ -119,7 +129,9 @@ func TestBranchesDecideWhichConfigurationIsObsolete(t *testing.T) {
 	}{
 		{"a change without a branch", newConfiguration(30, shared), true},
 		{"a later branch after the change", newConfiguration(30, shared, Branch{40, 30, 400}), true},
-		{"an earlier branch before the change", newConfiguration(30, shared, Branch{21, 10, 200}), true},
+		{"a later branch after a change that may have been abandoned", newConfiguration(30, shared, Branch{40, 30, -400}), false},
+		{"an earlier branch before the change", newConfiguration(30, shared, Branch{21, 10, 200}), false},
+		{"a later branch before the change", newConfiguration(30, shared, Branch{21, 10, 400}), false},
 		{"an earlier branch without a change", newConfiguration(10, shared, Branch{21, 10, 200}), false},
 		{"a replica that lags", newConfiguration(1), false},
 		{"the same history", newConfiguration(950, shared, fork), false},

@@ -161,7 +161,7 @@ func (g *group) forgetLeader() {
 
 // canLead reports whether the replica may ask for votes. With a full disk it leads only to pass its log on: see mustResignForSpace.
 func (g *group) canLead() bool {
-	if g.hasNeverHadState() || g.obsolete != nil {
+	if g.hasNeverHadState() || g.isHalted() {
 		return false
 	}
 	return g.configuration.hasVoter(g.replica) && g.isTrusted() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor) && g.mayCampaignDespiteDamage()

@@ -63,6 +63,8 @@ type group struct {
 	challenge challenge
 	// obsolete is set once the replica has proof that its history is not the group's.
 	obsolete *obsoleteState
+	// conflict is set while the replica is stopped, because the group has two histories and neither is known to be obsolete.
+	conflict *conflict
 	incoming *incomingSnapshot
 	refused  refusedSnapshot
 	// deletedDirectory is that of a failed machine, if it was deleted to make space for a snapshot.
@@ -111,6 +113,10 @@ func (g *group) tick(elapsed time.Duration) {
 		g.advanceObsolete()
 		return
 	}
+	if g.conflict != nil {
+		g.tickConflict()
+		return
+	}
 	g.installIncomingSnapshot()
 	switch {
 	case g.isLeader():
@@ -128,6 +134,9 @@ func (g *group) runMaintenance() {
 	g.freeReplacedSpace()
 	if g.phase.runsRaft() {
 		g.queryWitnesses()
+	}
+	if g.conflict != nil {
+		return
 	}
 	if g.phase.runsRaft() && g.needsRebuild() {
 		g.requestRebuild()
@@ -170,7 +179,9 @@ func (g *group) handleMessage(m *message) {
 	case m.kind == messageChallenge:
 		g.handleChallenge(m)
 	case m.kind == messageObsolete:
-		g.handleObsolete(m)
+		g.admitConfiguration(m.configuration)
+	case m.kind == messageConflict:
+		g.handleConflict(m)
 	case m.kind == messageMembershipQuery:
 		g.handleMembershipQuery(m)
 	case m.kind == messageRemoval:

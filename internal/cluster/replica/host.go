@@ -133,11 +133,13 @@ const EndedGroupIndex = math.MaxUint64
 // It is needed only for a replica that can reach none of the members that it knows, and with EndedGroupIndex.
 func (h *Host) RemoveReplica(group GroupID, configurationIndex uint64) {
 	h.postRequest(func() {
-		if g := h.groupsByID[group]; g != nil && configurationIndex == EndedGroupIndex {
+		switch g := h.groupsByID[group]; {
+		case g != nil && g.conflict != nil:
+		case g != nil && configurationIndex == EndedGroupIndex:
 			g.remove()
-		} else if g != nil {
+		case g != nil:
 			g.handleRemoval(configuration{index: configurationIndex})
-		} else if h.setAsideGroups[group] && !h.changingGroups[group] {
+		case h.setAsideGroups[group] && !h.changingGroups[group]:
 			h.removedGroups[group] = false
 			h.writes.addRecords(nil, encodeRemoval(group, false))
 			h.deleteDirectories(group, func(replicaDirectory) bool { return true })
@@ -146,7 +148,7 @@ func (h *Host) RemoveReplica(group GroupID, configurationIndex uint64) {
 }
 
 // ConfirmDisk declares, on an operator's word, that the disk has lost nothing. It ends the suspect state of
-// all local replicas and clears their floors. If the disk is in fact old, committed entries can be lost.
+// all local replicas, and their conflicts, and clears their floors. If the disk is in fact old, committed entries can be lost.
 func (h *Host) ConfirmDisk() {
 	h.postRequest(func() {
 		for _, g := range h.groups {

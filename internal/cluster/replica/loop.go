@@ -118,6 +118,8 @@ func (h *Host) handleMessage(m *message) {
 	case m.kind == messageWitnessQuery:
 		h.handleWitnessQuery(m)
 	case g != nil && g.obsolete != nil:
+	case g != nil && g.conflict != nil:
+		g.handleMessageInConflict(m)
 	case m.kind == messageInvite:
 		h.handleInvite(m)
 	case g != nil && m.kind == messageCheckpointQuery:

@@ -65,8 +65,11 @@ const (
 	messageWitnessReply
 	// messageChallenge tells the leader of a committed configuration that the sender lacks: number (its index), configuration.
 	messageChallenge
-	// messageObsolete names the configuration that has ended the sender's history: configuration, number (its index, if a log and not the branches proved that).
+	// messageObsolete names the configuration that has ended the sender's history: configuration.
 	messageObsolete
+	// messageConflict stops the recipient: configuration (of a history that conflicts with its own), isTrusted (the sender is of that
+	// history). Earlier releases ignore it.
+	messageConflict
 )
 
 // branchesFlag is set in the kind of a message that ends with the branches of its configuration.

@@ -11,14 +11,16 @@ import (
 //
 // If no witness knows better, old disks of a former voter set recover and commit entries of their own. That history is obsolete: it lacks a
 // configuration that the group has committed. Every configuration that a replica is told of passes admitConfiguration, which compares the
-// branches of both histories. A fork from before cluster version 5 has no branch, and a topology names only an index. For those, a replica
-// that is told of a configuration index above its own has proof if
+// branches of both histories. If they prove that the replica's is obsolete, it tells its members, stops answering, saves a checkpoint and ends.
+// Its directory holds acknowledged actions that no other history has, so only an operator deletes it.
+//
+// A fork from before cluster version 5 has no branch, and a topology names only an index. A replica that is told of a configuration index
+// above its own still has proof of a fork if
 //
 //   - it has committed that index, and so another entry than that change; or
 //   - it leads, and commits an entry that it has appended since. A leader of the same history would have had the change before that entry.
 //
-// A follower passes the configuration to its leader. A replica with proof tells its members, stops answering, saves a checkpoint and ends.
-// Its directory holds acknowledged actions that no other history has, so only an operator deletes it.
+// A follower passes the configuration to its leader. Either history may have the higher index, so that proof only starts a conflict.
 
 const (
 	// obsoleteCheckpointTimeout is how long an obsolete replica waits for its last checkpoint.
@@ -40,17 +42,22 @@ type obsoleteState struct {
 	isSaving bool
 }
 
-// admitConfiguration takes a committed configuration, and reports whether it may belong to the replica's history. It marks the
-// replica obsolete if other proves that.
+// admitConfiguration takes a committed configuration, and reports whether it may belong to the replica's history, and the replica goes on.
+// It marks the replica obsolete, or stops it for a conflict, if other proves a fork.
 func (g *group) admitConfiguration(other configuration) bool {
-	if g.configuration.supersedes(other) {
+	switch own := g.configuration; {
+	case g.host.provesObsolete(own, other):
 		return false
-	}
-	if other.supersedes(g.configuration) || g.hasSkippedChange(other.index) {
+	case g.host.provesObsolete(other, own):
 		g.markObsolete(other)
+	case own.hasLeft(other) || other.hasLeft(own) || g.hasSkippedChange(other.index) || g.conflict.isProvenBy(other):
+		g.reportConflict(other)
 	}
-	return g.obsolete == nil
+	return !g.isHalted()
 }
+
+// isHalted reports whether the replica takes no part in its group, because it is obsolete or has a conflict.
+func (g *group) isHalted() bool { return g.obsolete != nil || g.conflict != nil }
 
 // hasSkippedChange reports whether the replica has committed another entry than a change of the configuration at index.
 func (g *group) hasSkippedChange(index uint64) bool {
@@ -82,10 +89,10 @@ func (g *group) hasPendingChallenge() bool {
 
 // resolveChallenge is called after each change of the committed entries.
 func (g *group) resolveChallenge() {
-	c := &g.challenge
+	c := g.challenge
 	if c.configuration.index > g.configuration.index && g.dispatched.term == c.entry.term && g.dispatched.index >= c.entry.index &&
 		g.admitConfiguration(c.configuration) {
-		g.markObsolete(c.configuration)
+		g.reportConflict(c.configuration)
 	}
 }
 
@@ -128,31 +135,18 @@ func (g *group) contradictsCommittedEntry(m *raftpb.Message) bool {
 		slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool { return contradicts(getEntryID(entry)) }))
 }
 
-func (g *group) handleObsolete(m *message) {
-	if g.admitConfiguration(m.configuration) && g.configuration.hasMember(m.from) && m.number > g.configuration.index {
-		m.configuration.index = m.number
-		g.markObsolete(m.configuration)
-	}
-}
-
 // markObsolete makes the replica drop all messages and ticks. present is the configuration that it lacks, or the zero value if that is unknown.
 func (g *group) markObsolete(present configuration) {
 	if g.obsolete != nil {
 		return
 	}
-	g.obsolete = &obsoleteState{deadline: g.host.now + obsoleteCheckpointTimeout}
+	g.conflict, g.obsolete = nil, &obsoleteState{deadline: g.host.now + obsoleteCheckpointTimeout}
 	g.logger.Error("the replica has an obsolete history, from old disks of former voters; the actions that it has acknowledged since its recovery are lost",
 		"configuration_index", g.configuration.index, "branches", g.configuration.branches,
 		"present_configuration_index", present.index, "present_branches", present.branches, "commit_index", g.dispatched.index,
 		"kept_directory", g.host.directories.getObsoletePath(g.getDirectory()))
-	notice := message{kind: messageObsolete, configuration: present}
-	if !present.supersedes(g.configuration) {
-		notice.number = present.index
-	}
-	for _, m := range g.members {
-		if notice.to = m.id; m.id != g.replica && present.index > 0 {
-			g.sendMessage(notice)
-		}
+	if present.index > 0 {
+		g.sendToMembers(g.configuration, message{kind: messageObsolete, configuration: present})
 	}
 	if g.isLeader() {
 		g.resign()

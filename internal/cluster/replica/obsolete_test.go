@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 // fixedTopology lists all nodes of a cluster as witnesses. Unless isActive is set, too few of them are possible voters to block a recovery.
@@ -14,7 +15,11 @@ type fixedTopology struct {
 	nodeCount          int
 	configurationIndex uint64
 	isActive           bool
+	// predatesBranches is true for a cluster that was created before cluster version 5.
+	predatesBranches bool
 }
+
+func (f fixedTopology) HasAlwaysLoggedBranches() bool { return !f.predatesBranches }
 
 func (fixedTopology) HasUnknownPeer() bool { return false }
 
@@ -41,12 +46,28 @@ func (f fixedTopology) ListWitnesses(GroupID) (nodes []platform.NodeID) {
 // three. It returns the present voters and the index of their configuration.
 func restoreFormerVoters(t *testing.T, seed uint64, laterValueCount int, placement ...platform.NodeID) (c *testCluster, voters []*testNode, index uint64) {
 	c = newTestCluster(t, seed, 7, 3)
-	var restoreImages []func()
-	for _, n := range c.nodes[:3] {
-		image := n.Disk().SaveImage()
-		restoreImages = append(restoreImages, func() { c.cutPower(n); n.Disk().RestoreImage(image) })
-	}
+	restoreImages := c.saveImages()
 	c.writeValues(laterValueCount)
+	voters, index = c.replaceVoters(restoreImages, placement...)
+	return c, voters, index
+}
+
+// saveImages returns a function that restores the present disks of nodes 1 to 3.
+func (c *testCluster) saveImages() (restoreImages func()) {
+	var images []environment.Image
+	for _, n := range c.nodes[:3] {
+		images = append(images, n.Disk().SaveImage())
+	}
+	return func() {
+		for index, image := range images {
+			c.cutPower(c.nodes[index])
+			c.nodes[index].Disk().RestoreImage(image)
+		}
+	}
+}
+
+// replaceVoters is the part of restoreFormerVoters from the move on.
+func (c *testCluster) replaceVoters(restoreImages func(), placement ...platform.NodeID) (voters []*testNode, index uint64) {
 	c.setPlacement(placement...)
 	for _, id := range placement {
 		voters = append(voters, c.nodes[id-1])
@@ -55,21 +76,24 @@ func restoreFormerVoters(t *testing.T, seed uint64, laterValueCount int, placeme
 	c.writeValues(1)
 	c.waitUntilReplicated(voters...)
 	index = voters[0].getStatus().ConfigurationIndex
-	for _, restoreImage := range restoreImages {
-		restoreImage()
-	}
+	restoreImages()
 	for _, n := range c.nodes[3:] {
 		n.Kill()
 	}
 	for _, n := range c.nodes {
 		n.topology = fixedTopology{nodeCount: len(c.nodes)}
 	}
-	return c, voters, index
+	return voters, index
 }
 
 // startObsoleteHistory starts the former voters, and returns the values of their history after it has valueCount more.
 func (c *testCluster) startObsoleteHistory(valueCount int) (values []string) {
-	c.startNodes(c.nodes[:3]...)
+	c.startAtVersion5(c.nodes[:3]...)
+	return c.writeObsoleteValues(valueCount)
+}
+
+// writeObsoleteValues is writeValues for a history that lacks the acknowledged values. It returns that history's.
+func (c *testCluster) writeObsoleteValues(valueCount int) (values []string) {
 	acknowledged := c.acknowledged
 	c.acknowledged = nil
 	c.writeValues(valueCount)
@@ -178,7 +202,7 @@ func TestObsoleteHistoryEndsAtFirstContact(t *testing.T) {
 	}
 }
 
-// The restart ends the queries to the witnesses, so only the topology reports the newer configuration.
+// The present voters are down, so only the topology reports the newer configuration.
 func TestRemovalOfAnObsoleteReplicaKeepsItsFiles(t *testing.T) {
 	c, _, index := restoreFormerVoters(t, 1, 40, 4, 5, 6)
 	values := c.startObsoleteHistory(1)
@@ -188,5 +212,11 @@ func TestRemovalOfAnObsoleteReplicaKeepsItsFiles(t *testing.T) {
 	c.startNodes(c.nodes[:3]...)
 	leader := c.waitForLeader(c.nodes...)
 	c.nodes[leader.ID()%3].host.RemoveReplica(testGroup, index)
+	c.expectConflict(c.nodes[:3]...)
+	for _, n := range c.nodes[:3] {
+		n.host.RemoveReplica(testGroup, index)
+	}
+	c.expectConflict(c.nodes[:3]...)
+	c.startNodes(c.nodes[3:]...)
 	c.expectKeptValues(values)
 }

@@ -153,6 +153,10 @@ func (g *group) sendProbes() {
 
 // endSuspicion writes the descriptor. Votes and acknowledgements wait for that write, like for any other.
 func (g *group) endSuspicion() {
+	g.witnesses.recoveredConfigurationIndex = g.getKnownConfiguration().index
+	if r := g.recovery; r != nil {
+		g.witnesses.recoveredConfigurationIndex = max(g.getKnownConfiguration().index, r.configuration.index)
+	}
 	g.isSuspect, g.recovery = false, nil
 	g.host.isStatusStale = true
 	g.write(func([]wal.Location) {
@@ -227,7 +231,7 @@ func (g *group) handleProbeReply(m *message) {
 func (g *group) isTrusted() bool { return !g.isSuspect && !g.lastEntry.isBefore(g.floor) }
 
 func (g *group) confirmDisk() {
-	if !g.isTrusted() {
+	if g.endConflict(); !g.isTrusted() {
 		g.logger.Warn("an operator confirmed the disk", "awaited_voters", g.getAwaitedVoters())
 		// A floor of term 0 restricts no vote, and still marks the end of the recovery for proposeBranchIfDue.
 		g.floor, g.witnesses.isUnverified = entryID{index: max(g.log.getLastIndex(), g.checkpointIndex, g.initial.index)}, true

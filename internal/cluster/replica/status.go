@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // State is the condition of a local replica.
@@ -81,6 +82,10 @@ type GroupStatus struct {
 	Members []MemberStatus
 	// AwaitedProbes lists the voters, or else the witnesses, that a suspect replica has not heard from.
 	AwaitedProbes []ID
+	// HasConflict reports that the replica has stopped, because the group has a second history and neither is known to be obsolete.
+	// ConflictingNodes lists the nodes of that history's members, if they are known.
+	HasConflict      bool
+	ConflictingNodes []platform.NodeID
 	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
 	IsBelowFloor bool
 	// IsDamaged reports that the replica has a damaged file, and waits for a snapshot.
@@ -180,6 +185,9 @@ func (g *group) getStatus() GroupStatus {
 		LacksInitialState:  g.phase == phaseAwaitingPeer || g.hasNeverHadState() && errors.Is(g.damage, ErrInitialStateUnavailable),
 		LacksSpace:         g.refused.isCurrent(g.host),
 		IsBelowFloor:       g.phase.runsRaft() && g.lastEntry.isBefore(g.floor),
+	}
+	if g.conflict != nil {
+		status.HasConflict, status.ConflictingNodes = true, g.conflict.other.listNodes()
 	}
 	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index
 	for index, m := range g.members {

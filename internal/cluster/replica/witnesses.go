@@ -40,6 +40,8 @@ type Topology interface {
 	ListPossibleVoters(group GroupID) []platform.NodeID
 	// HasUnknownPeer reports whether a node that this copy lacks has made contact. ListWitnesses then includes it.
 	HasUnknownPeer() bool
+	// HasAlwaysLoggedBranches reports whether the cluster was created at clusterversion.Version5 or later.
+	HasAlwaysLoggedBranches() bool
 	// RecordBranches receives the branches of the local replica of group, before its machine is given any later entry or leadership.
 	RecordBranches(group GroupID, branches []Branch)
 }
@@ -58,6 +60,8 @@ type witnessState struct {
 	// isUnverified reports that this process has ended a recovery without a trusted quorum.
 	isUnverified  bool
 	lastQueryTime time.Duration
+	// recoveredConfigurationIndex is that of the newest configuration that this process's last recovery knew to be committed, or 0.
+	recoveredConfigurationIndex uint64
 }
 
 func (h *Host) getRecordedIndex(group GroupID) uint64 {
@@ -142,7 +146,7 @@ func (h *Host) handleWitnessQuery(m *message) {
 func (g *group) handleWitnessReply(m *message) {
 	g.witnesses.observeRecordedIndex(m.from.Node(), m.number, g.getKnownConfiguration().index, g.host.now)
 	if g.processReady(); !g.admitConfiguration(m.configuration) {
-		// One of the two replicas is obsolete, and the query or this reply ends it.
+		// The two replicas are of different histories, and the query or this reply ends one or stops both.
 		return
 	}
 	w, r := &g.witnesses, g.recovery
@@ -155,6 +159,8 @@ func (g *group) handleWitnessReply(m *message) {
 		g.advanceRecovery()
 	case r == nil && m.configuration.index > g.getKnownConfiguration().index:
 		g.challengeConfiguration(m.configuration)
+	case r == nil && m.configuration.index > 0 && m.configuration.index < g.configuration.index:
+		// That replica lags, or is of another history. Only its leader can tell, and it may have none yet.
 	case m.isTrusted && !slices.Contains(w.answeredNodes, m.from.Node()):
 		w.answeredNodes = append(w.answeredNodes, m.from.Node())
 		if r != nil && r.isAwaitingWitnesses && !g.mustAwaitWitnesses() {

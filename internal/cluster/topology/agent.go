@@ -46,6 +46,8 @@ type Agent struct {
 	freshness  freshnessTracker
 	transfer   updateTransfer
 	requests   []*pendingRequest
+	// conflictTicks holds the tick of the last reply to each node with a conflicting history.
+	conflictTicks map[platform.NodeID]int64
 	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
 	progress, previousProgress map[replica.GroupID]leaderProgress
 
@@ -67,7 +69,7 @@ func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: cmp.Or(options.Incarnation, options.Runtime.Random()|1)}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
-	a.evacuation.agent = a
+	a.evacuation.agent, a.conflictTicks = a, map[platform.NodeID]int64{}
 	a.transfer = updateTransfer{agent: a, peers: map[platform.NodeID]*transferPeer{}, cursor: &meridianv1.UpdateCursor{}}
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
@@ -149,12 +151,12 @@ func (a *Agent) runTick() {
 func (a *Agent) adoptState(next State) {
 	previous := a.State()
 	baseVersion := previous.Version
-	if supersedes(next, previous) {
+	if relation := previous.compareHistory(next); relation == historyIsObsolete {
 		if !a.discardState(previous, next) {
 			return
 		}
 		baseVersion = 0
-	} else if next.Version <= previous.Version || supersedes(previous, next) {
+	} else if next.Version <= previous.Version || relation != historyIsShared {
 		return
 	}
 	changes := next.GetChanges(baseVersion)

@@ -11,7 +11,24 @@ import (
 
 // Versions are comparable only within one history of the topology group. The first change after each replica.Branch records that branch,
 // and every State, change and message has the whole list. A node never merges two histories: it ignores what an obsolete one sends, and
-// replaces an obsolete State as a whole.
+// replaces an obsolete State as a whole. If the branches do not show which is obsolete, each side ignores the other, and reports that.
+
+const (
+	// conflictReplyTickCount is the least time between two replies to a node of a conflicting history.
+	conflictReplyTickCount = 10
+	// conflictReportTickCount is how long such a node is reported after its last message.
+	conflictReportTickCount = 600
+)
+
+// historyRelation is how the history of a State compares to another.
+type historyRelation int
+
+const (
+	historyIsShared historyRelation = iota
+	historySupersedes
+	historyIsObsolete
+	historyConflicts
+)
 
 // versioned is a State, its changes or a message.
 type versioned interface {
@@ -23,31 +40,52 @@ func convertBranch(branch *meridianv1.TopologyBranch) replica.Branch {
 	return replica.Branch{Index: branch.LogIndex, ConfigurationIndex: branch.ConfigurationIndex, Time: branch.Time}
 }
 
-// supersedes reports whether other belongs to another history than present, and is the obsolete one.
-func supersedes(present, other versioned) bool {
-	branches := present.GetBranches()
-	for index, fork := range other.GetBranches() {
-		if index == len(branches) {
-			return present.GetVersion() > fork.Version
-		}
-		if branch := convertBranch(branches[index]); branch != convertBranch(fork) {
-			return branch.Outranks(convertBranch(fork))
-		}
+func countSharedBranches(first, second []*meridianv1.TopologyBranch) (count int) {
+	for count < min(len(first), len(second)) && convertBranch(first[count]) == convertBranch(second[count]) {
+		count++
 	}
-	return false
+	return count
 }
 
-// adopt is merge for changes of any history. It returns s if they are obsolete, or if s is and they are not a whole State.
-func (s State) adopt(changes *meridianv1.Topology) State {
+// compareHistory returns the relation of the history of s to that of other.
+func (s State) compareHistory(other versioned) historyRelation {
+	sharedCount := countSharedBranches(s.Branches, other.GetBranches())
+	own, foreign := s.Branches[sharedCount:], other.GetBranches()[sharedCount:]
+	// Without a branch of its own, a State is of another history only if it has a change after the other's branch.
+	isForked := len(foreign) > 0 && (len(own) > 0 || s.Version > foreign[0].Version) || len(own) > 0 && other.GetVersion() > own[0].Version
 	switch {
-	case supersedes(s, changes):
-		return s
-	case !supersedes(changes, s):
-		return s.merge(changes)
-	case changes.BaseVersion == 0:
-		return State{changes}
+	case !isForked:
+		return historyIsShared
+	case sharedCount == 0 && !s.hasAlwaysLoggedBranches():
+		return historyConflicts
+	case len(own) == 0 || len(foreign) > 0 && convertBranch(own[0]).Outranks(convertBranch(foreign[0])):
+		return historySupersedes
+	case len(foreign) == 0 || convertBranch(foreign[0]).Outranks(convertBranch(own[0])):
+		return historyIsObsolete
 	default:
+		return historyConflicts
+	}
+}
+
+// hasAlwaysLoggedBranches reports whether the cluster was created at clusterversion.Version5 or later. The release of that version
+// was the first to store the addresses of `meridian init`, of which there is at least one.
+func (s State) hasAlwaysLoggedBranches() bool { return len(s.Settings.GetClientAddresses()) > 0 }
+
+// HasAlwaysLoggedBranches implements replica.Topology.
+func (a *Agent) HasAlwaysLoggedBranches() bool { return a.State().hasAlwaysLoggedBranches() }
+
+// adopt is merge for changes of any history. It returns s if they are of another, unless s is obsolete and they are a whole State.
+func (s State) adopt(changes *meridianv1.Topology) State {
+	switch relation := s.compareHistory(changes); {
+	case relation == historyIsObsolete && changes.BaseVersion == 0:
+		return State{changes}
+	case relation != historyIsShared || changes == nil:
 		return s
+	case State{changes}.Active() < s.Active():
+		// No history lowers its cluster version. If these changes are newer, they are of a fork from before the first branch.
+		return s
+	default:
+		return s.merge(changes)
 	}
 }
 
@@ -65,32 +103,99 @@ func (c *controller) recordBranches(next *draft) {
 		branch := (*branches)[len(next.Branches)]
 		next.Branches, next.changed = append(slices.Clip(next.Branches), &meridianv1.TopologyBranch{
 			Version: c.state.Version, LogIndex: branch.Index, ConfigurationIndex: branch.ConfigurationIndex, Time: branch.Time,
+			SlotMapVersion: c.state.SlotMapVersion,
 		}), true
+	}
+}
+
+// addConflictWarnings names the two histories of each group that has stopped, and the nodes whose topology is ignored.
+func (b *statusBuilder) addConflictWarnings() {
+	const remedy = "nothing shows which is obsolete, so neither is discarded: stop the nodes of the one that began on old disks, " +
+		"and follow \"Two histories\" in docs/operations.md"
+	var stoppedNodes, ignoredNodes []uint32
+	for _, node := range b.status.Nodes {
+		ignoredNodes = append(ignoredNodes, node.Usage.GetConflictingTopologyNodes()...)
+		for _, replica := range b.reports[node.Id].GetReplicas() {
+			if replica.HasConflict {
+				sides := [][]uint32{listMemberNodes(replica), replica.ConflictingNodes}
+				slices.SortFunc(sides, slices.Compare)
+				b.addWarning("group %d has two histories, on nodes %v and on nodes %v, and has stopped; %s", replica.Group, sides[0], sides[1], remedy)
+				stoppedNodes = append(stoppedNodes, node.Id)
+			}
+		}
+	}
+	if len(stoppedNodes) > 0 {
+		b.addWarning("nodes %v have stopped replicas for a second history: once its nodes are stopped, "+
+			"run `meridian node confirm-disk` for each node of the history that you keep", slices.Compact(stoppedNodes))
+	}
+	if slices.Sort(ignoredNodes); len(ignoredNodes) > 0 {
+		b.addWarning("nodes %v have another history of the topology than this status, and are ignored; %s", slices.Compact(ignoredNodes), remedy)
 	}
 }
 
 // admitHistory reports whether message is of the State's history. Otherwise it has the obsolete side get the other's whole State.
 func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.TopologyMessage) bool {
-	switch state := a.State(); {
-	case supersedes(state, message):
+	switch a.State().compareHistory(message) {
+	case historySupersedes:
 		a.sendReply(source, 0, nil)
-	case supersedes(message, state):
+	case historyIsObsolete:
 		// The transfer answers an offer or a part.
 		if message.Part == nil {
 			a.sendMessage(source, &meridianv1.TopologyMessage{})
 		}
-	default:
+	case historyConflicts:
+		a.recordConflict(source, message)
+	case historyIsShared:
 		return true
 	}
 	return false
 }
 
+// recordConflict notes that source has a conflicting history, and replies, so that it does the same.
+func (a *Agent) recordConflict(source platform.NodeID, message *meridianv1.TopologyMessage) {
+	lastTick, isKnown := a.conflictTicks[source]
+	if isKnown && a.tick < lastTick+conflictReplyTickCount {
+		return
+	}
+	if !isKnown || a.tick >= lastTick+conflictReportTickCount {
+		a.options.Logger.Error("a node has another history of the topology, and nothing shows which is obsolete; neither is discarded: stop the nodes "+
+			"of the history that began on old disks; see \"Two histories\" in docs/operations.md",
+			"other_node", source, "version", a.State().Version, "other_version", message.Version)
+	}
+	a.conflictTicks[source] = a.tick
+	a.sendMessage(source, &meridianv1.TopologyMessage{})
+}
+
+// listConflictingNodes returns, in ascending order, the nodes that recordConflict has recently noted.
+func (a *Agent) listConflictingNodes() (nodes []uint32) {
+	for node, lastTick := range a.conflictTicks {
+		if a.tick < lastTick+conflictReportTickCount {
+			nodes = append(nodes, uint32(node))
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// hasChangedShardsSince reports whether s has begun or completed a split or a merge after the branch fork.
+func (s State) hasChangedShardsSince(fork *meridianv1.TopologyBranch) bool {
+	return fork.SlotMapVersion != 0 && s.SlotMapVersion > fork.SlotMapVersion || slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool {
+		return group.Version > fork.Version && (group.Child != nil || group.Merge.GetMerged() != nil)
+	})
+}
+
 // discardState reports the replacement of the obsolete State previous with next, and has that saved without delay. It stops the node
-// instead, and returns false, if that has joined the obsolete history: the present one may have given its ID to another.
+// instead, and returns false, if that has joined the obsolete history, or that history has created shards: the present one may have given
+// their IDs to others.
 func (a *Agent) discardState(previous, next State) bool {
 	self := uint32(a.options.NodeID)
 	if present := next.FindNode(self); present == nil || present.JoinKey != previous.FindNode(self).GetJoinKey() {
 		a.options.Runtime.Fatal(fmt.Errorf("node %d has joined an obsolete history, from old disks of former voters: move its data directory aside, and join again", self))
+		return false
+	}
+	if previous.hasChangedShardsSince(previous.Branches[countSharedBranches(previous.Branches, next.Branches)]) {
+		a.options.Runtime.Fatal(fmt.Errorf("node %d has an obsolete history, from old disks of former voters, which has split or merged shards: "+
+			"move its data directory aside, and join again", self))
 		return false
 	}
 	a.options.Logger.Error("replacing a topology of an obsolete history, from old disks of former voters; its changes are lost",

@@ -78,7 +78,9 @@ func newLocation(index, rackCount int) *meridianv1.NodeLocation {
 }
 
 func newTestSettings(nodeCount, shardCount, replicaCount int) *meridianv1.ClusterSettings {
-	return &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount)}
+	return &meridianv1.ClusterSettings{
+		ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount), ClientAddresses: []string{"node1:7400"},
+	}
 }
 
 func newEmptyCluster(t testing.TB) *testCluster {

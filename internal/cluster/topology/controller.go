@@ -81,7 +81,8 @@ func (c *controller) proposeInitialState() {
 // the pending proposal, another leader has continued the topology, and the controller must change nothing.
 func (c *controller) isAuthoritative() bool {
 	known := c.agent.State()
-	return known.Version <= c.state.Version && !supersedes(known, c.state)
+	relation := c.state.compareHistory(known)
+	return known.Version <= c.state.Version && (relation == historyIsShared || relation == historySupersedes)
 }
 
 func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -78,6 +80,14 @@ func TestFormerVotersWaitForTheOtherNodesOfTheirImages(t *testing.T) {
 	c.startPresentVoters()
 	c.waitForLoads(30*time.Second, []uint32{0, 0, 0, 1, 1, 1}, nil)
 	c.waitUntilSettled(30 * time.Second)
+}
+
+func TestLimitOldDisksThatKnowNoPresentVoterRunAnObsoleteHistory(t *testing.T) {
+	var violation error
+	if status := startFormerVoters(t, 3).getStatus(); status.Available {
+		violation = errors.New("the images of the former voters are an available cluster")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestObsoleteHistoryEndsWhenUnknownNodesStart(t *testing.T) {

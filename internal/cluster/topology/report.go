@@ -32,6 +32,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	for _, group := range status.ObsoleteGroups {
 		report.Usage.ObsoleteGroups = append(report.Usage.ObsoleteGroups, uint32(group))
 	}
+	report.Usage.ConflictingTopologyNodes = a.listConflictingNodes()
 	peers := []platform.NodeID{a.options.NodeID}
 	for _, group := range status.Groups {
 		report.Replicas = append(report.Replicas, a.buildReplicaReport(group, isPoll))
@@ -62,13 +63,16 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace, DamagedMemory: errors.Is(group.Damage, replica.ErrDamagedState),
 		// A replica with an archive waits for it, and does not fail.
-		LacksArchive: errors.Is(group.Damage, history.ErrArchiveUnavailable), LacksBackup: group.LacksInitialState,
+		LacksArchive: errors.Is(group.Damage, history.ErrArchiveUnavailable), LacksBackup: group.LacksInitialState, HasConflict: group.HasConflict,
 	}
 	if isPoll {
 		report.LeadershipIndex = group.LeadershipIndex
 	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))
+	}
+	for _, node := range group.ConflictingNodes {
+		report.ConflictingNodes = append(report.ConflictingNodes, uint32(node))
 	}
 	for _, disputing := range group.DisputingReplicas {
 		report.DisputingNodes = append(report.DisputingNodes, uint32(disputing.Node()))

@@ -195,7 +195,7 @@ func TestAgentWorksWhileTheWriteOfTheCacheHangs(t *testing.T) {
 	})
 	agent.Start(idleHost{})
 	for version := uint64(2); version <= 3; version++ {
-		agent.receiveFrame(1, encodeMessage(&meridianv1.TopologyMessage{Version: version, Update: &meridianv1.Topology{Version: version, BaseVersion: 1}}))
+		agent.receiveFrame(1, encodeMessage(&meridianv1.TopologyMessage{Version: version, Update: &meridianv1.Topology{Version: version, BaseVersion: 1, ActiveVersion: initial.ActiveVersion}}))
 		select {
 		case <-versions:
 		case <-time.After(30 * time.Second):

@@ -239,6 +239,7 @@ func (b *statusBuilder) addWarning(format string, arguments ...any) {
 }
 
 func (b *statusBuilder) addWarnings() {
+	b.addConflictWarnings()
 	b.addSharedAddressWarnings()
 	liveCount := 0
 	for _, node := range b.status.Nodes {
@@ -320,7 +321,7 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		case replica.Damaged:
 			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once an undamaged one leads; check the disk", replica.Group, node.Id)
 		}
-		if !replica.Suspect || b.leaders[replica.Group] != nil {
+		if !replica.Suspect || replica.HasConflict || b.leaders[replica.Group] != nil {
 			continue
 		}
 		candidates := replica.AwaitedNodes

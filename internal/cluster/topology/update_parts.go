@@ -132,7 +132,7 @@ func (t *updateTransfer) receiveChanges(source platform.NodeID, message *meridia
 	if part == nil {
 		return message.Update
 	}
-	if state := a.State(); supersedes(state, message) || message.Version <= state.Version && !supersedes(message, state) {
+	if relation := a.State().compareHistory(message); relation != historyIsObsolete && (relation != historyIsShared || message.Version <= a.State().Version) {
 		return nil
 	}
 	switch {

@@ -15,10 +15,10 @@ const (
 	ExemptDeadNodes Mutation = "exempt-dead-nodes"
 	// HigherIndexWins ignores the branches.
 	HigherIndexWins Mutation = "higher-index-wins"
-	// RankBranchesByTime ignores the configuration under which a branch began.
+	// RankBranchesByTime lets the earlier of two branches under one configuration win.
 	RankBranchesByTime Mutation = "rank-branches-by-time"
-	// RankBranchesByConfiguration ignores the time of a branch.
-	RankBranchesByConfiguration Mutation = "rank-branches-by-configuration"
+	// TrustAbandonedChanges ranks a branch by a configuration that was not known to be committed.
+	TrustAbandonedChanges Mutation = "trust-abandoned-changes"
 )
 
 // ExploreFormerVoters starts the first voterCount of nodeCount nodes from old disks, which know the first knownCount. It tries every present
@@ -49,7 +49,8 @@ func ExploreFormerVoters(voterCount, knownCount, nodeCount int, mutation Mutatio
 	return nil
 }
 
-// historyEvent is a committed entry: 'w' for a write, 'c' for a change of members, and 'b' for the branch that follows a recovery.
+// historyEvent is a committed entry: 'w' for a write, 'c' for a change of members, and 'b' for the branch that follows a recovery,
+// or 'u' if that did not know the last change to be committed.
 type historyEvent struct {
 	kind rune
 	time int
@@ -57,7 +58,10 @@ type historyEvent struct {
 
 type history []historyEvent
 
-type modelBranch struct{ index, configurationIndex, time int }
+type modelBranch struct {
+	index, configurationIndex, time int
+	isUnconfirmed                   bool
+}
 
 // identify returns the index of the last change, and the branches.
 func (h history) identify() (configurationIndex int, branches []modelBranch) {
@@ -65,8 +69,8 @@ func (h history) identify() (configurationIndex int, branches []modelBranch) {
 		switch event.kind {
 		case 'c':
 			configurationIndex = offset + 1
-		case 'b':
-			branches = append(branches, modelBranch{offset + 1, configurationIndex, event.time})
+		case 'b', 'u':
+			branches = append(branches, modelBranch{offset + 1, configurationIndex, event.time, event.kind == 'u'})
 		}
 	}
 	return configurationIndex, branches
@@ -83,12 +87,14 @@ func (h history) supersedes(other history, mutation Mutation) bool {
 		case offset == len(branches):
 			return index > fork.configurationIndex
 		case branches[offset] == fork:
-		case index <= fork.configurationIndex:
+		case index <= fork.configurationIndex, branches[offset].isUnconfirmed && mutation != TrustAbandonedChanges:
 			return false
-		case mutation == RankBranchesByConfiguration, mutation != RankBranchesByTime && branches[offset].configurationIndex != fork.configurationIndex:
+		case branches[offset].configurationIndex != fork.configurationIndex:
 			return branches[offset].configurationIndex > fork.configurationIndex
-		default:
+		case mutation == RankBranchesByTime:
 			return branches[offset].time < fork.time
+		default:
+			return otherIndex == fork.configurationIndex
 		}
 	}
 	return false
@@ -105,34 +111,39 @@ func (h history) listContinuations(count, firstTime int) []history {
 	return continuations
 }
 
-// ExploreForks forks every history of up to eventCount events at every point before a change, at every time after that change, and continues
-// the fork in every way by up to eventCount events. The original must supersede the fork, and no history may supersede one of its own
-// prefixes or be superseded by one. It returns the number of forks, and the first violation.
+// ExploreForks forks every history of up to eventCount events at every point before a change, and continues the fork in every way by up to
+// eventCount events. The fork's clocks are right, or earlier than all of the original's. Its disks may end with a change that the original
+// has abandoned. The fork must never supersede the original. Without an abandoned change, the original must supersede it, unless both have
+// resumed at the same configuration and then changed their members. No history may supersede one of its own prefixes or be superseded by one.
+// It returns the number of forks, and the first violation.
 func ExploreForks(eventCount int, mutation Mutation) (forkCount int, _ error) {
-	// The times leave room for a fork's events between any two of the original.
-	timeStep := eventCount + 2
 	for _, present := range history(nil).listContinuations(eventCount, 1) {
-		present = slices.Clone(present)
-		for index := range present {
-			present[index].time *= timeStep
-		}
 		for length := range present {
 			image := present[:length:length]
 			if present.supersedes(image, mutation) || image.supersedes(present, mutation) {
 				return forkCount, fmt.Errorf("%v and its prefix %v count as two histories", present, image)
 			}
-			changeOffset := slices.IndexFunc(present[length:], func(event historyEvent) bool { return event.kind == 'c' })
+			changeOffset := present[length:].findEvent('c')
 			if changeOffset < 0 {
 				continue
 			}
-			for _, last := range present[length+changeOffset:] {
-				for _, obsolete := range append(image, historyEvent{'b', last.time + 1}).listContinuations(eventCount, last.time+2) {
-					if forkCount++; !present.supersedes(obsolete, mutation) || obsolete.supersedes(present, mutation) {
-						return forkCount, fmt.Errorf("the present history %v does not displace the obsolete one %v", present, obsolete)
+			hasResumedFirst := present[length:length+changeOffset].findEvent('b') >= 0
+			for _, time := range []int{-2 * eventCount, 2 * eventCount} {
+				for _, start := range []history{{{'b', time}}, {{'c', time}, {'u', time}}, {{'w', time}, {'w', time}, {'c', time}, {'u', time}}} {
+					for _, obsolete := range slices.Concat(image, start).listContinuations(eventCount, time+1) {
+						isOrdered := len(start) == 1 && (!hasResumedFirst || obsolete[length:].findEvent('c') < 0)
+						if forkCount++; isOrdered && !present.supersedes(obsolete, mutation) || obsolete.supersedes(present, mutation) {
+							return forkCount, fmt.Errorf("the present history %v does not displace the obsolete one %v, or loses to it", present, obsolete)
+						}
 					}
 				}
 			}
 		}
 	}
 	return forkCount, nil
+}
+
+// findEvent returns the offset of the first event of kind, or -1.
+func (h history) findEvent(kind rune) int {
+	return slices.IndexFunc(h, func(event historyEvent) bool { return event.kind == kind })
 }

@@ -22,13 +22,13 @@ func TestFormerVotersResumeOnlyIfPresentOnesJoinedLater(t *testing.T) {
 	}
 }
 
-func TestPresentHistorySupersedesEveryFork(t *testing.T) {
+func TestNoForkSupersedesThePresentHistory(t *testing.T) {
 	const eventCount = 5
 	forkCount, err := ExploreForks(eventCount, NoMutation)
 	if t.Logf("%d forks", forkCount); err != nil || forkCount == 0 {
 		t.Fatalf("violation %v in %d forks, expected none in some", err, forkCount)
 	}
-	for _, mutation := range []Mutation{HigherIndexWins, RankBranchesByTime, RankBranchesByConfiguration} {
+	for _, mutation := range []Mutation{HigherIndexWins, RankBranchesByTime, TrustAbandonedChanges} {
 		if _, err := ExploreForks(eventCount, mutation); err == nil || !strings.Contains(err.Error(), "does not displace") {
 			t.Errorf("violation %v with %s, expected that an obsolete history stays", err, mutation)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -15,15 +16,18 @@ import (
 //  2. A majority of the voters moves to other nodes, which are then stopped or cut off.
 //  3. The former voters start from the images. If those know the present voters' nodes, they must acknowledge nothing. Otherwise
 //     their history may lose power too, and move to further nodes at any index.
-//  4. All nodes meet, on a bad network. The present history must go on, with all that it has acknowledged.
+//  4. All nodes meet, on a bad network. The present history must go on, with all that it has acknowledged. Only if both histories have resumed
+//     from the images and then moved may they stop, for an operator who gives up the obsolete one.
 type forkSchedule struct {
 	*forkSystem
 	injector *faultInjector
 	// intactVoters are the present voters that are no former ones. spareNodes are those to which the obsolete history can move.
 	formerVoters, presentVoters, intactVoters, spareNodes []*node
 	images                                                []environment.Image
-	// needsClocks is set if the present history has had a recovery between the images and its move.
-	needsClocks bool
+	// isSymmetric is set if the present history has had a recovery between the images and its move.
+	isSymmetric bool
+	// hasObsoleteMove is set once the obsolete history has been told to move.
+	hasObsoleteMove bool
 }
 
 func (f *forkSystem) runSchedule() {
@@ -88,7 +92,7 @@ func (s *forkSchedule) saveImages() {
 		s.rebootNodes(s.formerVoters)
 		s.waitUntilPlaced(s.formerVoters)
 	}
-	if s.needsClocks = s.DrawChance(0.3); s.needsClocks {
+	if s.isSymmetric = s.DrawChance(0.3); s.isSymmetric {
 		s.counts["images after a power loss"]++
 		s.stopNodes(s.formerVoters, (*environment.Node).PowerOff)
 	}
@@ -126,9 +130,8 @@ func (s *forkSchedule) runFormerVoters() {
 	clockOffset := drawElement(s.random, 0, -time.Hour)
 	for index, n := range s.formerVoters {
 		n.Disk().RestoreImage(s.images[index])
-		if n.intactChecker = nil; !s.needsClocks {
-			n.JumpClock(clockOffset)
-		}
+		n.intactChecker = nil
+		n.JumpClock(clockOffset)
 	}
 	s.placeVoters(obsoleteNodes, s.formerVoters)
 	s.startNodes(s.formerVoters)
@@ -145,6 +148,7 @@ func (s *forkSchedule) runFormerVoters() {
 }
 
 func (s *forkSchedule) moveObsoleteVoters(obsoleteNodes []*node) {
+	s.hasObsoleteMove = true
 	offset := 1 + s.random.IntN(s.replicaCount)
 	voters := obsoleteNodes[offset : offset+s.replicaCount]
 	s.placeVoters(obsoleteNodes, voters)
@@ -174,7 +178,34 @@ func (s *forkSchedule) reconnectNodes() {
 	if len(s.intactVoters) < s.replicaCount {
 		s.Schedule(operatorDelay, s.confirmIntactVoters)
 	}
+	s.Schedule(operatorDelay/2, s.resolveConflict)
 	s.verifyPresentHistory(s.presentVoters, s.intactVoters)
+}
+
+func hasConflict(n *node) bool {
+	return slices.ContainsFunc(n.listReplicas(), func(status replica.GroupStatus) bool { return status.HasConflict })
+}
+
+// resolveConflict is the operator, who gives the nodes of the obsolete history empty disks.
+func (s *forkSchedule) resolveConflict() {
+	if !slices.ContainsFunc(s.nodes, hasConflict) {
+		s.Schedule(time.Second, s.resolveConflict)
+		return
+	}
+	if !s.isSymmetric || !s.hasObsoleteMove {
+		s.fail("the histories stop for an operator, although their branches show which is obsolete")
+	}
+	s.counts["conflict of two histories"]++
+	s.hasConflict = true
+	obsoleteNodes := slices.Concat(s.formerVoters, s.spareNodes)
+	s.stopNodes(obsoleteNodes, (*environment.Node).PowerOff)
+	for _, n := range obsoleteNodes {
+		n.Disk().Wipe()
+		n.intactChecker = nil
+	}
+	s.startNodes(obsoleteNodes)
+	s.placeVoters(s.nodes, s.presentVoters)
+	s.Schedule(time.Second, s.confirmIntactVoters)
 }
 
 func (s *forkSchedule) confirmIntactVoters() {

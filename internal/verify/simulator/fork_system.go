@@ -22,6 +22,8 @@ type forkSystem struct {
 	// mayFork is set once old disks run that do not know the present voters' nodes.
 	mayFork   bool
 	hasForked bool
+	// hasConflict is set once the replicas have stopped for an operator.
+	hasConflict bool
 }
 
 // forkTopology is a replica.Topology that knows some nodes and no configuration.
@@ -29,6 +31,7 @@ type forkTopology struct{ nodes []platform.NodeID }
 
 func (*forkTopology) GetConfigurationIndex(replica.GroupID) uint64     { return 0 }
 func (*forkTopology) HasUnknownPeer() bool                             { return false }
+func (*forkTopology) HasAlwaysLoggedBranches() bool                    { return true }
 func (*forkTopology) RecordBranches(replica.GroupID, []replica.Branch) {}
 
 func (t *forkTopology) ListWitnesses(replica.GroupID) []platform.NodeID { return slices.Clone(t.nodes) }
@@ -136,7 +139,7 @@ func (f *forkSystem) verifyPresentHistory(voters, intactVoters []*node) {
 			return machine == nil || !f.includes(machine.state, f.acknowledged)
 		})
 	})
-	if f.hasForked && !slices.ContainsFunc(f.nodes, reportsObsolete) {
+	if f.hasForked && !f.hasConflict && !slices.ContainsFunc(f.nodes, reportsObsolete) {
 		f.fail("no node reports the obsolete history")
 	}
 }

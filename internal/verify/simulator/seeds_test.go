@@ -20,7 +20,7 @@ var requiredCounts = map[Target][]string{
 		"joint configuration of 3 and 5 voters", "joint configuration of 5 and 3 voters",
 	},
 	TargetFork: {
-		"write of an obsolete history", "former voters that know the present ones", "images after a power loss", "present voters cut off",
+		"write of an obsolete history", "former voters that know the present ones", "images after a power loss", "present voters cut off", "conflict of two histories",
 		"obsolete history of 3 voters that moved beyond the present log", "obsolete history of 5 voters that moved beyond the present log",
 	},
 	TargetLedger: {

@@ -354,8 +354,8 @@
   expected_violation: "has committed them up to"
   target: ledger
   file: internal/ledger/channel/transmitter.go
-  original: "codec.AppendUint(t.packet, p.received)"
-  mutated: "codec.AppendUint(t.packet, p.received+uint64(min(1, len(messages))))"
+  original: "acknowledged: p.received,"
+  mutated: "acknowledged: p.received + uint64(min(1, len(messages))),"
 - name: rewrite-acknowledged-block
   expected_violation: "has lost synced log frames"
   target: replica
@@ -744,7 +744,7 @@
   original: "if g.lacksRecordedConfiguration() {"
   mutated: "if false {"
 - name: resume-without-a-branch
-  expected_violation: "is set aside as obsolete"
+  expected_violation: "although their branches show which is obsolete"
   target: fork
   file: internal/cluster/replica/leader.go
   original: "g.proposeBranchIfDue()"
@@ -755,17 +755,22 @@
   file: internal/cluster/replica/configuration.go
   original: "if len(c.branches) > 0 {"
   mutated: "if false {"
-- name: later-branch-wins
+- name: clocks-rank-branches
   expected_violation: "is set aside as obsolete"
   target: fork
   file: internal/cluster/replica/branches.go
-  original: "cmp.Compare(b.Time, other.Time)"
-  mutated: "cmp.Compare(other.Time, b.Time)"
-- name: only-clocks-rank-branches
-  expected_violation: "is set aside as obsolete"
+  original: "other.index == fork.ConfigurationIndex"
+  mutated: "own.Time < fork.Time"
+- name: configurations-do-not-rank-branches
+  expected_violation: "although their branches show which is obsolete"
   target: fork
   file: internal/cluster/replica/branches.go
-  original: "cmp.Compare(other.ConfigurationIndex, b.ConfigurationIndex), "
+  original: "b.ConfigurationIndex > other.ConfigurationIndex"
+  mutated: "false"
+- name: abandoned-change-ranks-a-branch
+  test: TestAbandonedChangeDoesNotMakeAnObsoleteHistoryWin
+  file: internal/cluster/replica/branches.go
+  original: "branchTime = -branchTime"
   mutated: ""
 - name: vote-for-another-history
   test: TestObsoleteVoterElectsNoPresentVoter
@@ -783,7 +788,7 @@
   original: "NODE_STATE_REMOVED && !hasHadLeaderState {"
   mutated: "NODE_STATE_REMOVED && !hasHadLeaderState && node.SilenceMs == 0 {"
 - name: obsolete-leader-goes-on
-  test: TestObsoleteHistoryEndsAtFirstContact
+  test: TestNoIndexOrdersAForkFromBeforeClusterVersion5
   file: internal/cluster/replica/loop.go
   original: "g.resolveChallenge()"
   mutated: ""

@@ -1,0 +1,83 @@
+package topology
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// Both histories have resumed from the same disks, and only the clocks differ.
+func TestNoClockMakesAnObsoleteTopologyWin(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-time.Hour, 0} {
+		c := startTestCluster(t, 3, 1, 3)
+		c.RunFor(2 * time.Second)
+		var images []environment.Image
+		for id := uint32(1); id <= 3; id++ {
+			c.nodes[id].PowerOff()
+			c.nodes[id].positions = &replica.MemoryPositionStore{}
+			images = append(images, c.nodes[id].Disk().SaveImage())
+		}
+		for id := uint32(1); id <= 3; id++ {
+			c.startNode(id)
+		}
+		c.waitUntilSettled(30 * time.Second)
+		c.joinNodes(3, 6)
+		for id := uint32(1); id <= 3; id++ {
+			c.nodes[id].JumpClock(clockOffset)
+		}
+		c.replaceVoters(images)
+		_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: 100, Role: meridianv1.Role_ROLE_READER}))
+		c.check(err)
+		c.startPresentVoters()
+		c.RunFor(10 * time.Second)
+		for id := uint32(1); id <= 6; id++ {
+			if hasCredential := c.nodes[id].agent.State().FindCredential(100) != nil; hasCredential != (id <= 3) {
+				t.Errorf("offset %v: node %d has credential 100: %t, expected that each node keeps its topology", clockOffset, id, hasCredential)
+			}
+		}
+		if status := c.getStatus(); !status.Available || !hasWarning(status, "have another history of the topology") {
+			t.Errorf("offset %v: status %v, expected an available cluster with a warning of the other topology", clockOffset, status)
+		}
+		for id := uint32(1); id <= 3; id++ {
+			c.nodes[id].Kill()
+		}
+		c.waitUntil(2*time.Minute, func(status *meridianv1.ClusterStatus) bool { return !hasWarning(status, "another history") })
+		c.revokeCredential()
+	}
+}
+
+func TestNodeStopsIfItsObsoleteHistoryHasSplitAShard(t *testing.T) {
+	c := startFormerVoters(t, 3)
+	split := &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: 1, LastSlot: command.SlotCount - 1}}
+	_, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: split})
+	c.check(err)
+	c.RunFor(2 * time.Second)
+	var exitErrors []string
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].OnExit = func(err error) { exitErrors = append(exitErrors, err.Error()) }
+	}
+	c.startPresentVoters()
+	if c.RunFor(10 * time.Second); len(exitErrors) != 3 || !strings.Contains(exitErrors[0], "has split or merged shards") {
+		t.Errorf("exit errors %q, expected one about the split from each of nodes 1 to 3", exitErrors)
+	}
+	if status := c.getStatus(); !status.Available || len(status.Shards) != 1 {
+		t.Errorf("status %v, expected the present history with one available shard", status)
+	}
+}
+
+// The obsolete history logs no branch, and has the higher version.
+func TestTopologyFromBeforeClusterVersion5ReplacesNoLaterOne(t *testing.T) {
+	obsolete := &meridianv1.Topology{Version: 100, ActiveVersion: uint32(clusterversion.FirstRolling)}
+	for _, branches := range [][]*meridianv1.TopologyBranch{nil, {{Version: 10, LogIndex: 20, ConfigurationIndex: 1, Time: 1}}} {
+		present := State{&meridianv1.Topology{Version: 20, ActiveVersion: uint32(clusterversion.Version5), Branches: branches}}
+		if adopted := present.adopt(obsolete); adopted.Version != present.Version {
+			t.Errorf("branches %v: adopted version %d, expected %d", branches, adopted.Version, present.Version)
+		}
+	}
+}
