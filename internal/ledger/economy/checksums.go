@@ -2,6 +2,7 @@ package economy
 
 import (
 	"math"
+	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/digest"
@@ -9,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 // TakeDigest returns a hash of the rows that have changed since its last call or the last BeginCheckpoint, with their
@@ -42,21 +44,49 @@ func (a *accountState) verifyScalars() {
 	}
 }
 
+// verifiedPages holds the pages of one account that the present read has verified.
+type verifiedPages struct {
+	hasIndex bool
+	// itemPageEnds holds the exclusive upper bounds of the pages of items, in ascending order.
+	itemPageEnds []uint64
+}
+
+func (p *verifiedPages) reset() { p.hasIndex, p.itemPageEnds = false, p.itemPageEnds[:0] }
+
 // verifyRead verifies the pages from which operation has read items, in ID order, or anything else. No other replica
-// repeats an unlogged read, so no digest would show a wrong result.
+// repeats an unlogged read, so no digest would show a wrong result. The caller checks the meter.
 func (a account) verifyRead(operation *command.Operation, items []*meridianv1.Item) {
 	if operation.Type == command.OperationReadWallets && a.otherWalletCount == 0 {
 		return // The only wallet is one of the scalars.
 	}
 	if operation.Type != command.OperationReadInventory && operation.Type != command.OperationReadItem {
-		a.getIndex().VerifyPage(paged.Key{High: math.MaxUint64})
+		if verified := &a.economy.verifiedPages; !verified.hasIndex {
+			verified.hasIndex = true
+			a.verifyPage(a.getIndex(), math.MaxUint64)
+		}
 		return
 	}
-	upper := a.getItems().VerifyPage(paged.Key{High: operation.Item})
+	pageEnd := a.verifyItemPage(operation.Item)
 	for _, item := range items {
-		if item.Id >= upper.High {
-			upper = a.getItems().VerifyPage(paged.Key{High: item.Id})
+		if item.Id >= pageEnd {
+			pageEnd = a.verifyItemPage(item.Id)
 		}
+	}
+}
+
+// verifyItemPage verifies the page that covers itemID, unless the present read has, and returns its exclusive upper bound.
+func (a account) verifyItemPage(itemID uint64) (pageEnd uint64) {
+	verified, pageEnd := &a.economy.verifiedPages, a.getItems().FindPageEnd(paged.Key{High: itemID}).High
+	if index, isFound := slices.BinarySearch(verified.itemPageEnds, pageEnd); !isFound {
+		verified.itemPageEnds = slices.Insert(verified.itemPageEnds, index, pageEnd)
+		a.verifyPage(a.getItems(), itemID)
+	}
+	return pageEnd
+}
+
+func (a account) verifyPage(tree paged.Tree, key uint64) {
+	if recordCount, attributeBytes := tree.VerifyPage(paged.Key{High: key}); a.economy.entryVersion >= command.EntryVersion9 {
+		a.economy.meter.Charge(recordCount*work.VerifiedRecord + attributeBytes/work.VerifiedBytesPerUnit)
 	}
 }
 

@@ -82,10 +82,11 @@ type Economy struct {
 	supply       supplyCounters
 	held         heldRows
 
-	meter        work.Meter
-	evaluator    evaluator
-	committer    committer
-	prefetchLegs []prefetchLeg
+	meter         work.Meter
+	verifiedPages verifiedPages
+	evaluator     evaluator
+	committer     committer
+	prefetchLegs  []prefetchLeg
 	// mergedVotes is scratch space for the union of a transaction's votes.
 	mergedVotes vote
 	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.

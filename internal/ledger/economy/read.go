@@ -82,6 +82,7 @@ func readAccount(
 	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
 	view.NextAfterItemId, view.LeaseVersion = 0, 0
+	read.economy.verifiedPages.reset()
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Account != read.id {
@@ -99,10 +100,10 @@ func readAccount(
 		}
 		previousItemCount := len(view.Items)
 		read.addToView(operation, dependsOnSession, view)
+		read.verifyRead(operation, view.Items[previousItemCount:])
 		if err := read.economy.chargeWork(work.ExaminedRow); err != nil {
 			return false, err
 		}
-		read.verifyRead(operation, view.Items[previousItemCount:])
 		if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
 			if err := read.addContainerState(items, dependsOnSession); err != nil {
 				return false, err

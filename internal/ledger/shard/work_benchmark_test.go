@@ -75,6 +75,14 @@ var sizedRequests = []largeRequest{
 		}
 		return prepareSales(c, 0, rowCount, false)
 	}},
+	{name: "read of 1,000 absent item IDs", prepare: func(c *testCluster, _, _ int) requestMaker {
+		query := &meridianv1.AccountQuery{Account: c.newAccount(1, 0)}
+		c.importItems(query.Account, newItemColumns(250, 1000))
+		for itemID := range uint64(command.MaxOperationCount) {
+			query.ItemIds = append(query.ItemIds, itemID+1)
+		}
+		return repeatRequest(newAccountRead(query))
+	}},
 	{name: "open of a session", prepare: func(c *testCluster, _, _ int) requestMaker {
 		return func(int) *meridianv1.Request { return c.newOpenSession(c.newAccount(1, 0)) }
 	}},
@@ -127,7 +135,7 @@ func (c *testCluster) measureBatch(commands []*command.Command) (longest time.Du
 func BenchmarkLargestRequests(b *testing.B) {
 	const maxBatchCount, maxBatchBytes, maxOrderCount = 1000, 512 << 10, 1_000_000
 	for _, kind := range slices.Concat(largeRequests, sizedRequests) {
-		for _, version := range []byte{command.EntryVersion7, command.EntryVersion8} {
+		for _, version := range []byte{command.EntryVersion7, EntryVersion} {
 			b.Run(fmt.Sprintf("%s/version %d", kind.name, version), func(b *testing.B) {
 				c, batchCount := openTestCluster(b), maxBatchCount
 				if kind.unitsPerRow == work.ChangedOrder {

@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
@@ -108,6 +109,9 @@ func (c *testCluster) placeRegionalBids(marketCount int, isImmediate bool) {
 	}
 }
 
+// attributePageUnits is the cost of verifying a page whose items have attributes of pageAttributeBytes.
+const pageAttributeBytes, attributePageUnits = 64, paged.PageCapacity * (work.VerifiedRecord + pageAttributeBytes/work.VerifiedBytesPerUnit)
+
 var largeRequests = []largeRequest{
 	{"extension and return", command.MaxLeaseItemCount, work.LeasedItem, meridianv1.Code_CODE_OK, func(c *testCluster, rowCount, _ int) requestMaker {
 		player, session := c.newAccount(1, 0), c.execute(c.newOpenSession(c.newAccount(1, 0))).Session.Session
@@ -160,6 +164,13 @@ var largeRequests = []largeRequest{
 		owner := c.newAccount(1, 0)
 		c.importContainers(owner, rowCount)
 		return repeatRequest(newAccountRead(&meridianv1.AccountQuery{Account: owner, ItemLimit: command.MaxInventoryPageSize, ItemType: 2}))
+	}},
+	{"read of one item ID in each page", 100, attributePageUnits, meridianv1.Code_CODE_OK, func(c *testCluster, pageCount, _ int) requestMaker {
+		query := &meridianv1.AccountQuery{Account: c.newAccount(1, 0)}
+		for range pageCount {
+			query.ItemIds = append(query.ItemIds, c.importItems(query.Account, newItemColumns(paged.PageCapacity, pageAttributeBytes)))
+		}
+		return repeatRequest(newAccountRead(query))
 	}},
 	{"logged read of items", command.MaxTransactionItemCount, work.ViewElement, meridianv1.Code_CODE_OK, func(c *testCluster, rowCount, _ int) requestMaker {
 		queries := make([]*meridianv1.AccountQuery, 20)
@@ -245,6 +256,24 @@ func TestLargeRequestsBetweenTwoTicksHaveABudget(t *testing.T) {
 			c.tick(1, 1)
 			requireCode(makeRequest(2), 0)
 		})
+	}
+}
+
+func TestReadOfItemIDsVerifiesTheirPageOnce(t *testing.T) {
+	for version, pageUnits := range map[byte]int{command.EntryVersion8: 0, command.EntryVersion9: attributePageUnits} {
+		c := newTestCluster(t)
+		c.entryVersion = version
+		query := &meridianv1.AccountQuery{Account: c.newAccount(1, 0)}
+		c.importItems(query.Account, newItemColumns(paged.PageCapacity, pageAttributeBytes))
+		for itemID := range uint64(command.MaxOperationCount) {
+			query.ItemIds = append(query.ItemIds, itemID+1)
+		}
+		if refusal := c.executeWithLimit(newAccountRead(query), 0); refusal != nil {
+			t.Fatal(refusal)
+		}
+		if actual, expected := c.shards[1].readWork.usedUnits, max(0, len(query.ItemIds)*work.ExaminedRow+pageUnits-freeWorkUnits); actual != expected {
+			t.Errorf("entry version %d: the read used %d units of the budget, expected %d", version, actual, expected)
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	ChangedOrder = 160
 	// ExaminedRow is an item, an order or a book that is only compared.
 	ExaminedRow = 8
+	// VerifiedRecord is a record of a page whose checksum a read verifies, and VerifiedBytesPerUnit converts its attributes.
+	VerifiedRecord, VerifiedBytesPerUnit = 4, 32
 )
 
 // Meter is the work of one command. Its zero value has no limit.

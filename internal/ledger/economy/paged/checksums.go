@@ -38,12 +38,21 @@ func (b *block) hashSlot(store *Store, slot *Slot) checksum {
 	return slot.hashWithFields(hashFields(b.readExtendedFields(store, slot)))
 }
 
-func (b *block) computeChecksum(store *Store) (sum checksum) {
+func (b *block) computeChecksum(store *Store) checksum {
+	sum, _ := b.hashRecords(store)
+	return sum
+}
+
+func (b *block) hashRecords(store *Store) (sum checksum, attributeBytes int) {
 	slots := store.slots.Get(b.slots)
 	for index := range slots {
-		sum += b.hashSlot(store, &slots[index])
+		slot := &slots[index]
+		if sum += b.hashSlot(store, slot); slot.tag>>offsetShift != 0 {
+			_, _, attributes := b.readExtendedFields(store, slot)
+			attributeBytes += len(attributes)
+		}
 	}
-	return sum
+	return sum, attributeBytes
 }
 
 // hashContent returns the hash of a block whose records have the checksum sum. It reads none of them.
@@ -76,12 +85,20 @@ func requireChecksum(actual, expected checksum, prefix Prefix) {
 	}
 }
 
-// VerifyPage panics with rows.MemoryDamage if the page that covers key does not have its checksum. It returns the
-// page's exclusive upper bound.
-func (t Tree) VerifyPage(key Key) (upper Key) {
-	cursor := t.findPage(key)
-	if requireChecksum(cursor.getBlock().computeChecksum(t.store), *cursor.getChecksum(), t.prefix); cursor.page == nil {
-		return Key{math.MaxUint64, math.MaxUint64}
+// FindPageEnd returns the exclusive upper bound of the page that covers key.
+func (t Tree) FindPageEnd(key Key) Key {
+	if cursor := t.findPage(key); cursor.page != nil {
+		return cursor.page.upper
 	}
-	return cursor.page.upper
+	return Key{math.MaxUint64, math.MaxUint64}
+}
+
+// VerifyPage panics with rows.MemoryDamage if the page that covers key does not have its checksum. It returns the size of
+// what it has hashed, which is equal on all replicas.
+func (t Tree) VerifyPage(key Key) (recordCount, attributeBytes int) {
+	cursor := t.findPage(key)
+	content := cursor.getBlock()
+	sum, attributeBytes := content.hashRecords(t.store)
+	requireChecksum(sum, *cursor.getChecksum(), t.prefix)
+	return int(content.slots.Length), attributeBytes
 }
