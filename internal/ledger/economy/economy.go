@@ -84,6 +84,7 @@ type Economy struct {
 
 	meter         work.Meter
 	verifiedPages verifiedPages
+	readPages     readPages
 	evaluator     evaluator
 	committer     committer
 	prefetchLegs  []prefetchLeg

@@ -18,6 +18,7 @@ import (
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
 	loadedBytes := e.countLoadedBytes()
 	result.Accounts = result.Accounts[:0]
+	e.resetReadPages()
 	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
 	// A leader that only serves reads applies no log entry, after which it would trim.
 	if e.countLoadedBytes() != loadedBytes {
@@ -28,6 +29,7 @@ func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) boo
 
 // evaluateRead puts the view of each local account into the vote.
 func (v *evaluator) evaluateRead() *meridianv1.Error {
+	v.economy.resetReadPages()
 	for index := range v.plan.legs {
 		read := v.plan.legs[index].account
 		if err := v.economy.chargeWork(work.ReadAccount); err != nil {
@@ -109,6 +111,7 @@ func readAccount(
 				return false, err
 			}
 		}
+		read.evictReadPages(view)
 	}
 	return dependsOnSession, nil
 }

@@ -1,0 +1,50 @@
+package economy
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+)
+
+func TestReadOfManyPagesKeepsFewResident(t *testing.T) {
+	const pageCount, attributeBytes = 1000, 32
+	for name, accountCount := range map[string]uint64{"one account": 1, "many accounts": pageCount / 4} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, allSlots)
+			var operations []command.Operation
+			for index := range uint64(pageCount) {
+				account := 1 + index*accountCount/pageCount
+				s.mustRun(newImport(account, &meridianv1.ItemColumns{
+					Types: slices.Repeat([]uint32{1}, paged.PageCapacity), Quantities: slices.Repeat([]int64{1}, paged.PageCapacity),
+					AttributeLengths: slices.Repeat([]uint32{attributeBytes}, paged.PageCapacity),
+					Attributes:       bytes.Repeat([]byte{byte(index)}, paged.PageCapacity*attributeBytes),
+				}))
+				itemID := s.getAccount(account).getItems().LastPage()[0].Key.High
+				operations = append(operations, command.Operation{Type: command.OperationReadItem, Account: account, Item: itemID})
+			}
+			s.checkpoint()
+			s.Economy = openEconomy(t, s.memory, allSlots, 1<<20)
+			read, plan, result := newRead(operations...), new(Plan), new(meridianv1.ReadResult)
+			if verdict, err := s.Evaluate(read, plan); verdict != VerdictYes {
+				t.Fatalf("verdict %v with the error %v, expected VerdictYes", verdict, err)
+			}
+			if residentBytes := s.Usage().ResidentBytes; residentBytes > 3*maxReadPageBytes {
+				t.Errorf("%d bytes are resident after the read, expected at most %d", residentBytes, 3*maxReadPageBytes)
+			}
+			s.CollectViews(read, plan, nil, result)
+			var items []*meridianv1.Item
+			for _, view := range result.Accounts {
+				items = append(items, view.Items...)
+			}
+			for index, operation := range operations {
+				if items[index].Id != operation.Item || !bytes.Equal(items[index].Attributes, bytes.Repeat([]byte{byte(index)}, attributeBytes)) {
+					t.Fatalf("the item at index %d is %v, expected item %d with the attributes of its import", index, items[index], operation.Item)
+				}
+			}
+		})
+	}
+}
