@@ -128,10 +128,10 @@ func (c *Contract[T]) endContract(transaction *client.Transaction, recipient uin
 	return transaction.BurnStack(c.Escrow.Account, c.Item.Id)
 }
 
-// addPayments adds a payment for each of amounts that is not 0. The ledger adds them up without overflow.
+// addPayments adds a payment for each of amounts that is not 0, unless payer is the payee. The ledger adds them up without overflow.
 func addPayments(transaction *client.Transaction, payer, payee uint64, currency uint32, amounts ...int64) *client.Transaction {
 	for _, amount := range amounts {
-		if amount != 0 {
+		if amount != 0 && payer != payee {
 			transaction.Pay(payer, payee, currency, amount)
 		}
 	}

@@ -3,15 +3,13 @@ package command
 // ContractStep identifies a transaction of the SDKs' contract builders by its kind.
 type ContractStep uint8
 
-// The contract steps. Each but StepJobStart has the contract's item in the precondition Operations[0].
+// The contract steps that have a rule in package economy. Each but StepJobStart has the contract's item in the precondition Operations[0].
 const (
 	NoContractStep ContractStep = iota
 	StepJobStart
 	StepJobDelivery
 	StepCourierAcceptance
 	StepCourierDelivery
-	// StepOther is a step on an existing contract that has no rule of its own.
-	StepOther
 )
 
 // ClassifyContractStep returns the step whose kind and form c has, whether or not the rules of contracts apply to it.
@@ -32,8 +30,6 @@ func (c *Command) ClassifyContractStep() ContractStep {
 		return StepCourierAcceptance
 	case "courier_delivery":
 		return StepCourierDelivery
-	case "job_cancellation", "courier_cancellation", "exchange_acceptance", "exchange_cancellation":
-		return StepOther
 	}
 	return NoContractStep
 }

@@ -23,6 +23,14 @@ func (t *transactionProtocol) startTransaction(f *fragment) {
 	t.startAttempt(f)
 }
 
+// markContractStep makes the rules of contracts apply to the new transaction f on all its shards, if it is a step of one.
+func (t *transactionProtocol) markContractStep(f *fragment) {
+	if c := &f.command; t.entryVersion >= command.EntryVersion9 && c.ClassifyContractStep() != command.NoContractStep && !isRecheck(c) {
+		c.Flag = true
+		f.encoded = c.Append(make([]byte, 0, len(f.encoded)))
+	}
+}
+
 func (t *transactionProtocol) startAttempt(f *fragment) {
 	f.id = t.issueTransactionID()
 	refusal := t.peers.checkPeers(f)
@@ -141,7 +149,7 @@ func (t *transactionProtocol) commitTransaction(f *fragment, timestamp int64, vo
 	if c.Type.IsAction() {
 		refusal := t.economy.Decide(c, f.plan, votes, result)
 		if f.decidingShard == 0 {
-			refusal = cmp.Or(t.checkTimeWindow(c, timestamp), refusal)
+			refusal = cmp.Or(t.checkCommit(c, timestamp), refusal)
 		}
 		if refusal != nil && f.decidingShard != 0 {
 			// That shard has made the same check, so an abort would leave half a transaction.
@@ -210,17 +218,18 @@ func (t *transactionProtocol) sendCommit(f *fragment, timestamp int64) {
 	}
 }
 
-// abortTransaction ends an attempt without effects. timestamp is the clock of the shard that refused.
-func (t *transactionProtocol) abortTransaction(f *fragment, timestamp int64, refusal *meridianv1.Error) {
+// cancelAttempt ends f on the participants, and releases it.
+func (t *transactionProtocol) cancelAttempt(f *fragment) {
 	for _, p := range f.participants {
 		t.sendMessage(p.shard, t.beginMessage(messageAbort, f.id, 0))
 	}
-	if t.release(f); needsRecheck(f, refusal) {
-		t.prepareRecheck(f, timestamp, refusal)
-		return
-	} else if isRecheck(&f.command) && isOtherRejection(refusal.Code) {
-		timestamp, refusal = int64(f.command.Number), t.decodeFirstRejection(&f.command)
-	}
+	t.release(f)
+}
+
+// abortTransaction ends an attempt without effects. timestamp is the clock of the shard that refused.
+func (t *transactionProtocol) abortTransaction(f *fragment, timestamp int64, refusal *meridianv1.Error) {
+	t.cancelAttempt(f)
+	timestamp = getRejectionTimestamp(&f.command, timestamp, refusal)
 	if f.command.Type.IsAction() && isFinal(refusal.Code) {
 		t.requests.storeRejection(&f.command, f.id, timestamp, refusal)
 	} else if isRetryable(refusal.Code) {

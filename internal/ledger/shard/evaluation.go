@@ -54,8 +54,6 @@ func (t *transactionProtocol) checkGuards(f *fragment) (economy.Verdict, *meridi
 			return economy.VerdictNo, refusal
 		}
 		return t.economy.Evaluate(&f.command, f.plan)
-	case isRecheck(&f.command):
-		return t.evaluateRecheck(f)
 	case f.command.HasMoveLimit && f.command.Type == command.TypeTransaction:
 		return t.moveBudget.evaluateLimitedMove(f)
 	case !f.isBarrier():
@@ -74,7 +72,7 @@ func (t *transactionProtocol) refuseFragment(f *fragment, refusal *meridianv1.Er
 		t.settlements.reportBlockedPayees(f)
 	}
 	if t.isCoordinator(f) {
-		t.abortTransaction(f, t.clock.Value(), refusal)
+		t.handleRefusal(f, t.id, t.clock.Value(), refusal)
 		return
 	}
 	t.sendRefusal(f.id, refusal)

@@ -116,7 +116,7 @@ func (t *transactionProtocol) finishHandoff(f *fragment, header handoffHeader, v
 		t.sendMessage(getCoordinator(f.id), t.beginMessage(messageDecline, f.id, t.clock.Value()))
 	default:
 		timestamp := t.clock.IssueTimestamp()
-		if refusal := t.checkTimeWindow(c, timestamp); refusal != nil {
+		if refusal := t.checkCommit(c, timestamp); refusal != nil {
 			t.sendRefusal(f.id, refusal)
 			return
 		}

@@ -255,7 +255,7 @@ func (t *transactionProtocol) applyFragmentMessage(f *fragment, source command.S
 			reader.Fail()
 			return
 		}
-		t.abortTransaction(f, timestamp, refusal)
+		t.handleRefusal(f, source, timestamp, refusal)
 	case messageCommit:
 		t.handleCommit(f, timestamp, reader)
 	case messageAbort:

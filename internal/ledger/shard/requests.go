@@ -133,6 +133,10 @@ func (r *requestResolver) resolveRequest(c *command.Command, waiter Waiter) {
 	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)
 	closed.Closure = closure
 	timestamp := r.clock.Value()
+	if r.entryVersion >= command.EntryVersion9 {
+		// The clock of an idle shard stands still.
+		timestamp = r.clock.IssueTimestamp()
+	}
 	if attempt != nil {
 		r.transactions.abortTransaction(attempt, timestamp, closed)
 	} else {

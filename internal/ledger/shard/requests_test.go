@@ -92,3 +92,14 @@ func TestResolveWithoutCredentialStoresNoClosure(t *testing.T) {
 		t.Errorf("closure %v, expected none, as in a replay of the first release's entries", closure)
 	}
 }
+
+func TestClosureOnAnIdleShardHasThePresentTimestamp(t *testing.T) {
+	c := newTestCluster(t)
+	actor := c.newAccount(1, 1)
+	c.wallTime += 1e12
+	startTime := c.wallTime
+	closure := c.requireResult(newResolve(c.newTransaction(actor, burnMoney(actor, 1))), meridianv1.Code_CODE_REQUEST_CLOSED)
+	if closure.Timestamp < startTime {
+		t.Fatalf("the closure has timestamp %d, expected at least %d", closure.Timestamp, startTime)
+	}
+}

@@ -75,6 +75,11 @@ func testItemExchange(s *scenario) {
 	s.expectHoldings(seller.Party, 125, 102)
 	s.expectHoldings(buyer.Party, 75, 108)
 
+	// An issuer who accepts pays nobody.
+	own := offerExchange(time.Time{})
+	s.commit(seller.session, s.getRequest(contract.NewExchangeAcceptance(seller.Party, own, s.mintGoods(seller, 10))))
+	s.expectHoldings(seller.Party, 125, 212)
+
 	open, payment = offerExchange(time.Time{}), s.locateItem(payment.Id).Item
 	s.expectCommittedCount(1,
 		&attempt{sender: buyer.session, request: s.getRequest(contract.NewExchangeAcceptance(buyer.Party, open, payment))},

@@ -59,6 +59,7 @@ func TestReadOfAJobNeedsOnlyItsEscrow(t *testing.T) {
 var storedContracts = map[string]int{
 	`{"Kind":"exchange","Terms":{"Issuer":7,"Currency":1,"Price":9223372036854775807,"Reward":3,"ExpireTime":"2031-02-28T23:59:59.1234567-05:30",` +
 		`"Requested":[{"Type":10,"Quantity":11,"Attributes":null},{"Type":4294967295,"Quantity":13,"Attributes":"YT8/Pz4="}]}}`: 3,
+	`{"Kind":"exchange","Terms":{"Issuer":8,"Currency":1,"Price":2,"Reward":3}}`:                                                                5,
 	`{"Kind":"exchange","Terms":{"Issuer":7,"Currency":0,"Price":0,"Reward":0}}`:                                                                5,
 	`{"Kind":"job","Terms":{"Owner":18446744073709551614,"Outputs":null,"FinishTime":"0001-01-01T00:00:00Z"}}`:                                  2,
 	`{"Kind":"job","Terms":{"Owner":7,"Outputs":[{"Type":1,"Quantity":2,"Attributes":""}],"FinishTime":"9999-12-31T23:59:59.999999999-08:00"}}`: 2,

@@ -68,7 +68,7 @@ void add_goods(Transaction& transaction, std::uint64_t issuer, const std::vector
 void add_payments(Transaction& transaction, std::uint64_t payer, std::uint64_t payee, std::uint32_t currency,
                   std::initializer_list<std::int64_t> amounts) {
   for (const std::int64_t amount : amounts) {
-    if (amount != 0) transaction.pay(payer, payee, currency, amount);
+    if (amount != 0 && payer != payee) transaction.pay(payer, payee, currency, amount);
   }
 }
 

@@ -182,7 +182,7 @@ namespace Meridian
         // The ledger adds the amounts up without overflow.
         private static Transaction AddPayments(this Transaction transaction, ulong payer, ulong payee, uint currency, params long[] amounts)
         {
-            foreach (long amount in amounts.Where(amount => amount != 0)) transaction.Pay(payer, payee, currency, amount);
+            foreach (long amount in amounts.Where(amount => amount != 0 && payer != payee)) transaction.Pay(payer, payee, currency, amount);
             return transaction;
         }
 

@@ -65,22 +65,20 @@ func TestRecheckOfAnUnchangedContractStoresTheFirstRejection(t *testing.T) {
 	f.execute(f.newAcceptance(contractID, f.escrow))
 }
 
-// Reservations of rejected steps would make each wait for the one before it.
-func TestRecheckReservesNothingInTheEscrow(t *testing.T) {
+func TestRejectionHidesNoPreconditionOnAnUnleasedAccount(t *testing.T) {
 	runOnBothProtocols(t, func(t *testing.T, newCluster func(*testing.T) *testCluster) {
-		f := newContractFixture(newCluster(t))
-		waiter := f.submit(f.newAcceptance(f.mintItem(f.escrow, shipType, 1), f.escrow))
-		isRechecked := false
-		for f.responses[waiter] == nil {
-			f.deliver(1, 2)
-			if isRechecked && f.shards[2].economy.HasReservations(f.escrow) {
-				t.Fatal("the recheck has reserved the escrow")
-			}
-			f.deliver(2, 1)
-			for _, attempt := range f.shards[1].fragments.byID.All() {
-				isRechecked = isRecheck(&attempt.command)
+		c := newCluster(t)
+		actor, second, third := c.newAccount(1, 0), c.newAccount(2, 0), c.newAccount(3, 0)
+		secondItem, thirdItem := c.mintItem(second, shipType, 1), c.mintItem(third, shipType, 1)
+		requireCodes := func(ownCode meridianv1.Code) {
+			for versions, expected := range map[[2]int]meridianv1.Code{{1, 1}: ownCode, {2, 1}: meridianv1.Code_CODE_PRECONDITION_FAILED, {1, 2}: meridianv1.Code_CODE_PRECONDITION_FAILED} {
+				c.requireResult(c.parseAction(actor, `transaction {kind: "craft" operations {burn_money {account: %d currency: 1 amount: 1}}
+					preconditions {item {account: %d item_id: %d version: %d}} preconditions {item {account: %d item_id: %d version: %d}}}`,
+					actor, second, secondItem, versions[0], third, thirdItem, versions[1]), expected)
 			}
 		}
-		f.requireCode(waiter, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
+		requireCodes(meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
+		c.execute(c.parseAction(actor, "freeze_account {frozen: true}"))
+		requireCodes(meridianv1.Code_CODE_ACCOUNT_FROZEN)
 	})
 }
