@@ -23,6 +23,8 @@ type descendantRow struct {
 	// Account is the owner, or the last owner of a deleted item, whose Quantity is 0.
 	Account  uint64 `json:"account,string"`
 	Quantity int64  `json:"quantity,string"`
+	// TracedQuantity is the part of Quantity that comes from the traced item.
+	TracedQuantity int64 `json:"traced_quantity,string"`
 	// Outflows lists the effects by which units left the item other than in a split.
 	Outflows []string `json:"outflows"`
 	// HasMore is set in the last row of a list that --limit has truncated.
@@ -55,13 +57,13 @@ func loadDescendantRow(ctx context.Context, ledger *client.Client, descendant *c
 
 func printDescendantRows(command *cobra.Command, rows []descendantRow) error {
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ITEM\tORIGIN\tOWNER\tQUANTITY\tOUTFLOWS")
+	fmt.Fprintln(table, "ITEM\tORIGIN\tOWNER\tQUANTITY\tTRACED\tOUTFLOWS")
 	for _, row := range rows {
 		origin := "-"
 		if row.ParentID != 0 {
 			origin = fmt.Sprintf("%d %s from %d", row.OriginQuantity, row.Origin, row.ParentID)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%s\n", row.ItemID, origin, row.Account, row.Quantity, cmp.Or(strings.Join(row.Outflows, ", "), "-"))
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", row.ItemID, origin, row.Account, row.Quantity, row.TracedQuantity, cmp.Or(strings.Join(row.Outflows, ", "), "-"))
 	}
 	return table.Flush()
 }
@@ -82,13 +84,14 @@ func newDescendantsCommand(limit *uint32) *cobra.Command {
 			return err
 		}
 		defer ledger.Close()
+		var descendants []*client.Descendant
 		var rows []descendantRow
 		for descendant, err := range ledger.ListDescendants(ctx, itemID) {
 			if err != nil {
 				return err
 			}
 			if !*showsAll && *limit != 0 && len(rows) == int(*limit) {
-				fmt.Fprintf(command.ErrOrStderr(), "The trace goes on after these %d items; --all shows the rest.\n", *limit)
+				fmt.Fprintf(command.ErrOrStderr(), "The trace goes on after these %d items, so their traced quantities may be too low; --all shows the rest.\n", *limit)
 				rows[len(rows)-1].HasMore = true
 				break
 			}
@@ -96,8 +99,9 @@ func newDescendantsCommand(limit *uint32) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows = append(rows, row)
+			descendants, rows = append(descendants, descendant), append(rows, row)
 		}
+		setTracedQuantities(descendants, rows)
 		if *asJSON {
 			return printJSON(command, rows)
 		}

@@ -40,7 +40,7 @@ func (f itemFixture) splitStack(account, itemID uint64, quantity int64, toAccoun
 // expectDescendants requires that the table of itemID has exactly rows.
 func (f itemFixture) expectDescendants(itemID uint64, rows ...string) {
 	f.t.Helper()
-	f.expectOutput("^ITEM ORIGIN OWNER QUANTITY OUTFLOWS\n"+strings.Join(rows, "\n")+"\n$",
+	f.expectOutput("^ITEM ORIGIN OWNER QUANTITY TRACED OUTFLOWS\n"+strings.Join(rows, "\n")+"\n$",
 		fmt.Sprintf("inspect descendants %d --credentials %s", itemID, f.cluster.CredentialPath("reader")))
 }
 
@@ -58,12 +58,12 @@ func TestDescendantsFollowSplitsMergesAndCrafts(t *testing.T) {
 	orderID := f.expectCode(f.service, client.NewPlaceOrder(client.Party{Account: 1}, sell), meridianv1.Code_CODE_OK).Action.Order.OrderId
 
 	f.expectDescendants(root,
-		fmt.Sprintf("%d - 1 35 25 to order %d of account 1", root, orderID),
-		fmt.Sprintf("%d 40 split from %d 3 0 40 merged into %d", first, root, pile),
-		fmt.Sprintf("%d 40 merged from %d 3 1023 -", pile, first),
-		fmt.Sprintf("%d 10 split from %d 4 0 10 burned", second, pile),
-		fmt.Sprintf("%d 1 minted from %d 5 1 -", product, second))
-	f.expectDescendants(product, fmt.Sprintf("%d - 5 1 -", product))
+		fmt.Sprintf("%d - 1 35 35 25 to order %d of account 1", root, orderID),
+		fmt.Sprintf("%d 40 split from %d 3 0 0 40 merged into %d", first, root, pile),
+		fmt.Sprintf("%d 40 merged from %d 3 1023 40 -", pile, first),
+		fmt.Sprintf("%d 10 split from %d 4 0 0 10 burned", second, pile),
+		fmt.Sprintf("%d 1 minted from %d 5 1 0 -", product, second))
+	f.expectDescendants(product, fmt.Sprintf("%d - 5 1 1 -", product))
 	f.expectOutput(fmt.Sprintf(`after these 2 items.*"item_id": "%d", "parent_id": "%d", "origin": "split"[^{]*"has_more": true[^{]*$`, first, root),
 		fmt.Sprintf("inspect descendants %d --limit 2 --json", root))
 	f.expectOutput(fmt.Sprintf("^ITEM.*%d 1 minted", product), fmt.Sprintf("inspect descendants %d --limit 2 --all", root))
@@ -85,11 +85,11 @@ func TestDescendantsStartAtEarliestMergeAcrossPages(t *testing.T) {
 	f.commitTransaction(beginTransaction(1).MergeItems(1, pile, late))
 	f.commitTransaction(beginTransaction(1).MergeItems(1, root, pile))
 	f.expectDescendants(root,
-		fmt.Sprintf("%d - 1 1094 -", root),
-		fmt.Sprintf("%d 10 split from %d 1 0 10 merged into %d", late, root, pile),
-		fmt.Sprintf("%d 20 split from %d 1 0 20 merged into %d", early, root, pile),
-		fmt.Sprintf("%d 20 merged from %d 1 0 1024 merged into %d", pile, early, root),
-		fmt.Sprintf("%d 5 split from %d 2 5 -", between, pile))
+		fmt.Sprintf("%d - 1 1094 1094 -", root),
+		fmt.Sprintf("%d 10 split from %d 1 0 0 10 merged into %d", late, root, pile),
+		fmt.Sprintf("%d 20 split from %d 1 0 0 20 merged into %d", early, root, pile),
+		fmt.Sprintf("%d 20 merged from %d 1 0 0 1024 merged into %d", pile, early, root),
+		fmt.Sprintf("%d 5 split from %d 2 5 0 -", between, pile))
 }
 
 func TestDescendantsFollowOperationsOfOneTransaction(t *testing.T) {
@@ -99,7 +99,23 @@ func TestDescendantsFollowOperationsOfOneTransaction(t *testing.T) {
 	composed.Request().GetAction().GetTransaction().Operations[1].GetSplitItem().ItemOperation = 1
 	itemIDs := f.commitTransaction(composed)
 	f.expectDescendants(root,
-		fmt.Sprintf("%d - 1 70 -", root),
-		fmt.Sprintf("%d 30 split from %d 1 20 -", itemIDs[0], root),
-		fmt.Sprintf("%d 10 split from %d 2 10 -", itemIDs[1], itemIDs[0]))
+		fmt.Sprintf("%d - 1 70 70 -", root),
+		fmt.Sprintf("%d 30 split from %d 1 20 20 -", itemIDs[0], root),
+		fmt.Sprintf("%d 10 split from %d 2 10 10 -", itemIDs[1], itemIDs[0]))
+}
+
+func TestTracedQuantitiesAddUpToTheItem(t *testing.T) {
+	f := startItemFixture(t)
+	root, pile := f.mintStack(1, 100), f.mintStack(1, 50)
+	f.commitTransaction(beginTransaction(1).MergeItems(1, pile, root))
+	clean, mixed := f.splitStack(1, pile, 30, 2), f.splitStack(1, pile, 45, 3)
+	// The first burn takes only other units.
+	craft := beginTransaction(3).BurnItem(3, mixed, 15).BurnItem(3, mixed, 10).MintItem(client.Stack{Type: 8, Quantity: 2}, client.Destination{Account: 3})
+	product := f.commitTransaction(craft)[0]
+	f.expectDescendants(root,
+		fmt.Sprintf("%d - 1 0 0 100 merged into %d", root, pile),
+		fmt.Sprintf("%d 100 merged from %d 1 75 75 -", pile, root),
+		fmt.Sprintf("%d 30 split from %d 2 30 0 -", clean, pile),
+		fmt.Sprintf("%d 45 split from %d 3 20 20 15 burned, 10 burned", mixed, pile),
+		fmt.Sprintf("%d 2 minted from %d 3 2 2 -", product, mixed))
 }

@@ -78,20 +78,20 @@ func (e *Economy) findJobTerms(c *command.Command) (mintIndex int, outputs []job
 }
 
 // checkJobOutputs checks the outputs of a job's start or delivery, if the contract is local. That shard checks the mints of
-// a delivery in all accounts, since no other knows the exemption.
+// a delivery in all accounts, since no other knows the exemption. So an error names the contract's account.
 func (v *evaluator) checkJobOutputs(contractStep command.ContractStep) *meridianv1.Error {
 	c := v.command
 	if contractStep == command.StepJobStart {
-		_, outputs := v.economy.findJobTerms(c)
+		mintIndex, outputs := v.economy.findJobTerms(c)
 		for _, output := range outputs {
-			if err := v.checkNewStack(c.Actor, output.Type, output.Quantity); err != nil {
+			if err := v.checkNewStack(c.Operations[mintIndex].Account, output.Type, output.Quantity); err != nil {
 				return err
 			}
 		}
 	} else if contractStep == command.StepJobDelivery && v.economy.isLocal(c.Operations[0].Account) && !v.hasJobExemption() {
 		for index := range c.Operations {
 			if mint := &c.Operations[index]; mint.Type == command.OperationMintItem {
-				if err := v.checkNewStack(mint.Account, mint.Asset, mint.Amount); err != nil {
+				if err := v.checkNewStack(c.Operations[0].Account, mint.Asset, mint.Amount); err != nil {
 					return err
 				}
 			}
@@ -141,11 +141,11 @@ func (m *committer) commitExemption() {
 		if slices.ContainsFunc(c.Legs, func(named command.Leg) bool { return named.Account == escrow && named.Epoch != 0 }) {
 			return
 		}
-		for index := range m.plan.steps {
-			planned := &m.plan.steps[index]
-			move := &c.Operations[planned.operation]
-			if planned.effectType == meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED && move.Type == command.OperationMoveItem && move.Account == escrow && !planned.isForwarded {
-				m.plan.legs[planned.leg].account.setExemption(move.Item, encodePackageExemption(c))
+		for index := range c.Operations {
+			if move := &c.Operations[index]; move.Type == command.OperationMoveItem && move.Account == escrow && isShipment(move) {
+				if m.economy.isLocal(move.Target) {
+					m.economy.getAccount(move.Target).setExemption(move.Item, encodePackageExemption(c))
+				}
 				return
 			}
 		}

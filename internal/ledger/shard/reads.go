@@ -25,10 +25,10 @@ func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool 
 		s.market.TrimAfterLoads()
 	default:
 		if s.hasWorkBudget() {
-			s.readWork.startCommand(c, s.economy.GetMeter())
+			s.readWork.startCommand(c, s.economy.GetMeter(), &s.limits)
 		}
 		isServed = s.economy.TryRead(c, result)
-		response.Error = s.readWork.finishCommand(s.economy.GetMeter())
+		response.Error = s.readWork.finishCommand(s.economy.GetMeter(), &s.limits)
 	}
 	if response.Error != nil {
 		response.Timestamp, response.Read = 0, nil

@@ -67,7 +67,7 @@ type Config struct {
 }
 
 // Limits lets tests lower the sizes at which a shard changes its protocol. 0 selects the default. They must be equal on all replicas.
-type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes, MaxFenceMessagesPerTick int }
+type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes, MaxFenceMessagesPerTick, FreeWorkUnits, MaxTickWorkUnits int }
 
 // Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
 //
@@ -119,6 +119,7 @@ func newShard(config Config) *Shard {
 		limits: Limits{
 			cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes),
 			cmp.Or(config.Limits.MaxFenceMessagesPerTick, defaultMaxFenceMessagesPerTick),
+			cmp.Or(config.Limits.FreeWorkUnits, freeWorkUnits), cmp.Or(config.Limits.MaxTickWorkUnits, maxTickWorkUnits),
 		},
 	}
 	shared := &s.sharedState

@@ -8,7 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
-// The limits of a workBudget, in the units of package work.
+// The default limits of a workBudget, in the units of package work.
 const (
 	// freeWorkUnits is what every command may use. It does not count against the budget.
 	freeWorkUnits = 8 << 10
@@ -27,23 +27,23 @@ type workBudget struct {
 }
 
 // startCommand gives meter the limit of c.
-func (b *workBudget) startCommand(c *command.Command, meter *work.Meter) {
+func (b *workBudget) startCommand(c *command.Command, meter *work.Meter, limits *Limits) {
 	switch {
 	case !c.HasMoveLimit:
 		meter.Reset(0)
 	case c.ReservedMoveBytes != 0:
 		meter.Reset(int(c.ReservedMoveBytes))
 	default:
-		meter.Reset(freeWorkUnits + max(0, maxTickWorkUnits-b.usedUnits))
+		meter.Reset(limits.FreeWorkUnits + max(0, limits.MaxTickWorkUnits-b.usedUnits))
 	}
 }
 
 // finishCommand counts the work in meter, whatever the command's result, and returns the refusal if that exceeds its limit.
-func (b *workBudget) finishCommand(meter *work.Meter) (refusal *meridianv1.Error) {
+func (b *workBudget) finishCommand(meter *work.Meter, limits *Limits) (refusal *meridianv1.Error) {
 	if meter.IsExceeded() {
 		refusal = economy.NewLargeMoveRefusal(meter.GetUsedUnits())
 	}
-	b.usedUnits += max(0, meter.GetSpentUnits()-freeWorkUnits)
+	b.usedUnits += max(0, meter.GetSpentUnits()-limits.FreeWorkUnits)
 	meter.Reset(0)
 	return refusal
 }
@@ -74,13 +74,13 @@ func (s *sharedState) hasWorkBudget() bool { return s.entryVersion >= command.En
 // chargeBookCommand returns the refusal of c if budget does not cover its work on a local book.
 func (s *sharedState) chargeBookCommand(c *command.Command, budget *workBudget) *meridianv1.Error {
 	// Each fill takes at least one unit of the quantity, so most orders are known to be free.
-	if !s.hasWorkBudget() || c.Type == command.TypePlaceOrder && c.Order.Quantity <= freeWorkUnits/(work.ExaminedRow+work.ChangedOrder) {
+	if !s.hasWorkBudget() || c.Type == command.TypePlaceOrder && c.Order.Quantity <= int64(s.limits.FreeWorkUnits/(work.ExaminedRow+work.ChangedOrder)) {
 		return nil
 	}
 	var meter work.Meter
-	budget.startCommand(c, &meter)
+	budget.startCommand(c, &meter, &s.limits)
 	s.market.ChargeCommand(c, &meter)
-	return budget.finishCommand(&meter)
+	return budget.finishCommand(&meter, &s.limits)
 }
 
 // checkGuardsWithinBudget is checkGuards within the budget of the logged commands.
@@ -88,9 +88,9 @@ func (t *transactionProtocol) checkGuardsWithinBudget(f *fragment) (economy.Verd
 	if !t.hasWorkBudget() {
 		return t.checkGuards(f)
 	}
-	t.loggedWork.startCommand(&f.command, t.economy.GetMeter())
+	t.loggedWork.startCommand(&f.command, t.economy.GetMeter(), &t.limits)
 	verdict, refusal := t.checkGuards(f)
 	// The economy has returned the same refusal.
-	t.loggedWork.finishCommand(t.economy.GetMeter())
+	t.loggedWork.finishCommand(t.economy.GetMeter(), &t.limits)
 	return verdict, refusal
 }

@@ -172,6 +172,7 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*meridian
 	}
 	for _, id := range p.removedItems {
 		delete(p.contentsNotes, id)
+		delete(p.execution.exemptions, ownedItem{a.id, id})
 		if contents := a.items.getContents(id); len(contents) > 0 && a.items.find(id) == nil {
 			p.reportStep(PromiseSingleOwnership, s, "container %d left account %d without its contents %v", id, a.id, contents)
 		}

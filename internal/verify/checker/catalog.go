@@ -163,10 +163,16 @@ func (e *execution) checkCatalogRules() {
 	if e.step.catalogs == nil {
 		return
 	}
+	transaction := e.step.action.GetTransaction()
+	e.checkJob(transaction)
 	for _, expected := range e.changes {
 		switch {
-		case expected.effectType == itemMinted:
+		case expected.effectType == itemMinted && getContract(transaction, "job_delivery") == nil:
 			e.checkNewStack(expected.itemType, expected.quantity)
+		case expected.effectType == itemMinted && !e.isNeverUpgraded:
+			start := len(e.failures)
+			e.checkNewStack(expected.itemType, expected.quantity)
+			e.relaxFailures(start)
 		case expected.effectType == itemFromMarket && e.step.record != nil:
 			e.checkStackLimit(expected.itemType, expected.quantity)
 		case expected.effectType == moneyMinted:

@@ -41,6 +41,10 @@ type execution struct {
 	// contentsNotes is the partition's. guardedItems lists the items whose contents version a commit required.
 	contentsNotes contentsNotes
 	guardedItems  []uint64
+	// exemptions describes what an item allows despite the catalog. An entry ends when its item leaves the account.
+	exemptions map[ownedItem]string
+	// isNeverUpgraded is Options.NeverUpgraded.
+	isNeverUpgraded bool
 }
 
 func (e *execution) reset(s *step) {

@@ -13,7 +13,7 @@ func (e *execution) executeTransaction(transaction *meridianv1.Transaction) {
 	}
 	e.createdIDs = e.createdIDs[:0]
 	var createdCount, burnCount int
-	for _, operation := range transaction.Operations {
+	for index, operation := range transaction.Operations {
 		var createdID uint64
 		if operation.GetMintItem() != nil || operation.GetSplitItem() != nil {
 			createdID = getCreatedID(e.step.record.GetResult(), createdCount)
@@ -29,7 +29,10 @@ func (e *execution) executeTransaction(transaction *meridianv1.Transaction) {
 		}
 		switch source, destination := getOperationAccounts(operation); e.account.id {
 		case source:
-			e.executeOperation(operation, destination, createdID)
+			failureCount := len(e.failures)
+			if e.executeOperation(operation, destination, createdID); index == 0 {
+				e.exemptPackage(transaction, failureCount)
+			}
 		case destination:
 			e.executeArrival(operation, source, createdID)
 		}

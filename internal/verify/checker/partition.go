@@ -42,7 +42,7 @@ func newPartition(v *verification) *partition {
 		histories:     map[historySubject][]historyEntry{},
 		lastOwners:    map[uint64]uint64{},
 		contentsNotes: notes,
-		execution:     execution{contentsNotes: notes},
+		execution:     execution{contentsNotes: notes, exemptions: map[ownedItem]string{}, isNeverUpgraded: v.neverUpgraded},
 	}
 }
 
@@ -96,7 +96,9 @@ func (p *partition) replayTransaction(t *task) {
 			p.checkDeliveries(s, a, t.effects)
 			p.checkDeliveredStacks(s, t.effects)
 		}
-		p.applyAccountEffects(s, a, t.effects)
+		if p.applyAccountEffects(s, a, t.effects); s.action != nil {
+			p.noteExemption(s, a)
+		}
 	}
 	p.indexHistory(t)
 }

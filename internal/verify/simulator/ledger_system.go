@@ -3,6 +3,7 @@ package simulator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,6 +62,8 @@ type ledgerSystem struct {
 	placement        placementConditions
 	// countedChanges holds the changes of the placement that are in the counts.
 	countedChanges map[string]bool
+	// With hasSmallWorkBudget, many requests exceed the shards' work budget.
+	hasSmallWorkBudget, hasContracts bool
 }
 
 // gateway is the way into one process of a node.
@@ -94,6 +97,9 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		InitialShardCount: drawElement[uint32](s.random, 1, 2, 2, 3, 3, 4),
 	}
 	l.drawPlacementConditions()
+	// These have a source of their own, so the other seeds do not depend on them.
+	variants := rand.New(rand.NewPCG(l.placement.busyCoresSeed, 2))
+	l.hasSmallWorkBudget, l.hasContracts = variants.IntN(4) == 0, variants.IntN(4) == 0
 	var locations []*meridianv1.NodeLocation
 	for _, n := range s.nodes {
 		locations = append(locations, l.drawLocation(fmt.Sprint(n.ID())))
@@ -123,6 +129,9 @@ func (l *ledgerSystem) startNode(n *node) error {
 	}
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions, BuildID: l.digests.drawBuildID(l.simulation)}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes, shards.Limits.MaxFenceMessagesPerTick = 64, 160, 1
+	if l.hasSmallWorkBudget {
+		shards.Limits.FreeWorkUnits, shards.Limits.MaxTickWorkUnits = smallFreeWorkUnits, smallTickWorkUnits
+	}
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
 	shards.History.Archive = l.archive.start(n)
 	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
@@ -181,6 +190,7 @@ func (l *ledgerSystem) checkStateDigest(n *node, entry appliedEntry, digest uint
 func (l *ledgerSystem) startClients() {
 	l.clients = traffic.New(traffic.Options{
 		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Subscribe: l.subscribeStream, Fail: l.fail, Logger: l.logger, Counts: l.counts,
+		HasContracts: l.hasContracts,
 	})
 	l.clients.Start()
 	l.times.outageEndTime = l.Now() + maxReadingDelay + clusterclock.SampleLifetime
@@ -233,7 +243,9 @@ func (l *ledgerSystem) sendCallThrough(n *node, call routing.Call, timeout time.
 	process, entrance := n.Process(), l.gateways[n.ID()]
 	call.Sink = processSink{call.Sink, process.IsAlive}
 	entrance.queue.Post(func() {
-		call.Deadline = process.MonotonicTime() + timeout
+		if call.Deadline = process.MonotonicTime() + timeout; l.hasSmallWorkBudget {
+			call = l.limitWork(call, entrance.core.Router(), process)
+		}
 		entrance.core.Router().Submit([]routing.Call{call})
 	})
 }

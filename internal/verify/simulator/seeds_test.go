@@ -29,6 +29,7 @@ var requiredCounts = map[Target][]string{
 		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "concurrent split", "shard merge", "probe during a lasting cut", "compared row",
 		"equal digest", "missing digest", "fault damaged balances", "fault damaged digest", "replica closed for its state",
 		"fault wrong-clock", "trigger handoff sent", "corrupt machines", "undecided start", "entry with an uncertain time",
+		"refusal for the work budget", "ok job_delivery", "ok courier_delivery",
 	},
 }
 

@@ -885,6 +885,27 @@
   file: internal/ledger/economy/catalog_rules.go
   original: "rules != nil && row.Quantity >"
   mutated: "false && row.Quantity >"
+- name: job-delivers-other-outputs
+  expected_violation: "checker: serial-order"
+  target: ledger
+  test: TestJobMintsExactlyTheOutputsThatItsStartAllowed
+  file: internal/ledger/economy/catalog_exemptions.go
+  original: "bytes.Equal(v.plan.legs[legIndex].account.getExemption(contract.Item), encodeJobExemption(outputs))"
+  mutated: "len(v.plan.legs[legIndex].account.getExemption(contract.Item)) == len(encodeJobExemption(outputs))"
+- name: courier-fills-the-package
+  expected_violation: "expected CODE_NOT_TRANSFERABLE"
+  target: ledger
+  test: TestCourierDeliversOnlyTheUnchangedPackageOfItsContract
+  file: internal/ledger/economy/catalog_exemptions.go
+  original: " && isPrecondition(&c.Operations[sent.operation-1])"
+  mutated: ""
+- name: recheck-moves-the-rejection
+  expected_violation: "no guard fails"
+  target: ledger
+  test: TestRecheckOfAnUnchangedContractStoresTheFirstRejection
+  file: internal/ledger/shard/rechecks.go
+  original: "return int64(c.Number)"
+  mutated: "return timestamp"
 - name: restart-forgets-catalog
   test: TestCatalogRejectsWhatItsRulesForbid
   file: internal/ledger/shard/shard.go

@@ -97,6 +97,7 @@ func (c *Clients) recordResult(a *action, response *meridianv1.Response) {
 	case a.result == nil:
 		a.result = response
 		c.learnFromResult(a)
+		c.continueContract(a)
 	case !a.result.EqualVT(response):
 		c.Fail("request %x of actor %d has two results: {%v} and {%v}", a.body.RequestId, a.actor.id, a.result, response)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -29,6 +30,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Counts receives the number of responses by request type and result code.
 	Counts map[string]int
+	// HasContracts adds jobs and courier contracts, and catalogs that change while those run.
+	HasContracts bool
 }
 
 // Clients is all the clients of one simulation. They share what they know of the accounts, which is
@@ -54,11 +57,13 @@ type Clients struct {
 	events       []*meridianv1.ClientEvent
 	actions      []*action
 	pendingCount int
+	// commitHandlers has the steps of contracts.
+	commitHandlers map[*meridianv1.Transaction]func(itemIDs []uint64)
 }
 
 // New returns clients with a population and a mix of requests drawn from the environment's seed.
 func New(options Options) *Clients {
-	c := &Clients{Options: options, random: options.Environment.Random()}
+	c := &Clients{Options: options, random: options.Environment.Random(), commitHandlers: map[*meridianv1.Transaction]func([]uint64){}}
 	c.hasHugeAmounts, c.isSubscribing = c.drawChance(0.15), options.Subscribe != nil && c.drawChance(0.7)
 	firstID := c.random.Uint64N(1000) + 1
 	for index := range uint64(3 + c.random.IntN(8)) {
@@ -67,7 +72,11 @@ func New(options Options) *Clients {
 	for _, locationAccount := range c.accounts[:2] {
 		c.locations = append(c.locations, &location{id: locationAccount.id})
 	}
-	for _, candidate := range generators {
+	candidates := generators
+	if c.HasContracts {
+		candidates = slices.Concat(generators, contractGenerators)
+	}
+	for _, candidate := range candidates {
 		candidate.weight *= []int{0, 1, 1, 1, 4}[c.random.IntN(5)]
 		c.generators, c.totalWeight = append(c.generators, candidate), c.totalWeight+candidate.weight
 	}
@@ -83,7 +92,7 @@ func (c *Clients) Start() {
 		c.maintainSession(l)
 	}
 	c.probeRevocations(map[uint64]bool{})
-	if c.drawChance(0.4) {
+	if c.drawChance(0.4) || c.HasContracts {
 		c.schedulePublication(&account{id: command.ReservedAccount}, 1)
 	}
 	maxBurstSize := 1 + c.random.IntN(10)
