@@ -9,6 +9,11 @@ so the leader also sends one idle peer an empty packet every 50 ms, each at most
 perhaps acknowledged it, from one that never got it. Aborting would lose half of a committed transaction in the first case, and committing would skip that shard's guards in the second.
 Without handoffs the same wait moves to the participant of a lost coordinator.
 
+`TestCoordinatorCannotTellACommittedHandoffFromARejectedOne` shows that: the healthy shards have the same bytes after an acknowledged commit and after a rejection, so whatever they did would be wrong in one run. Releasing only
+the reservation fails too, since a read must show the payment if it was acknowledged, and must not if it was rejected. The revocation must wait for the same reason: a commit may have a later timestamp than it.
+Only a decision that is stored on a majority of three or more shards would survive the loss of one. That adds a consensus round to every action on two shards, and helps only if their failures are independent, which in a cluster of three nodes
+they never are. The brief allows durable actions to wait or be refused while a shard has no majority.
+
 **Cost.** A new input in the log, and up to 20 small frames a second from each leader.
 
 **Tests.** `TestNothingIsHandedToShardThatWasLostWhileItsChannelWasIdle`, and `TestKnownIssueHandedOffActionBlocksWhatItReserved` for the rest.

@@ -75,6 +75,6 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | backup | A wrong clock of the backup machine gives too late a cut, or a wrong base | The cut is fixed: [restore-printed-the-backup-machines-time.md](restore-printed-the-backup-machines-time.md). The base is refuted by reading: the nodes' times select it |
 | backup | With about 75,000 archived segments a shard, a backup of 17 MiB took 60 s, and the restored cluster had not started after 60 s | Seen once, only read, and not changed. Each receipt is a file, whose copy takes two syncs. The transfer's timeout is for each reply, and a replica's copy has none. But a node must link its shards' files within 60 s, and verify each shard's within 60 s plus 1 s for each MiB. Neither step syncs each file, and the count at which they fail was not measured. At the default size, 75,000 segments are 4.6 TiB |
 | record | Two nodes exited after a split, because a link of an existing file failed | Seen only on the tester's FUSE disk, and not after a change of its link counts. The cause is inferred |
-| record | An issuer who accepts their own priced exchange gets code 100 | Not changed: a payment to oneself is refused, and has no effect |
-| clients | A closed request ID has an old timestamp on an idle shard | Not changed: a rejection's timestamp is defined as that of the state that it saw |
+| record | An issuer who accepts their own priced exchange gets code 100 | [Fixed later](own-exchange-and-old-closure.md) |
+| clients | A closed request ID has an old timestamp on an idle shard | [Fixed later](own-exchange-and-old-closure.md) |
 | clients | A finite export's retry deadline runs while it waits for a feed permit | Only read, and not tried |

@@ -11,7 +11,10 @@ agree in everything but `checked_out`, and a program that needs that field too m
 
 No fix keeps every released promise. `version` must count only the transactions with item effects, `checked_out` must be true exactly while a live lease covers the item, and a checkout has no item effect. So
 a page before a checkout and one after it have one `version` and differ. Nor can the second page be served as of the first, or refused: its request has only `after_item_id`, and is the same as an unrelated read.
-`TestKnownIssueVersionOfAPageIgnoresLeases` shows the two pages.
+`TestLimitVersionOfAPageIgnoresLeases` shows the two pages.
+
+A new cluster version does not change that: it would only choose which of the two released definitions to break. The promise as it stands, that pages with the same `version` and `lease_version` show one instant, holds,
+each page is a linearizable read, and the listings of all three SDKs return both.
 
 **Cost.** The count uses spare bits of the account's row, which grows by up to 9 bytes.
 

@@ -114,3 +114,6 @@ clients' sockets: an instance that sends nothing within the linger needs a write
 
 `peak --stored-scale 0 --duration 20s` without the checker, three times in alternation: 5882024 without subscribers, and f496354, which differs only in how much heap it populates, with them.
 The CPU was 145, 125 and 133 µs an action without, and 141, 131 and 146 with: 6% more at the median, within the range of the runs. The delay's p99 was 71 ms in each, with no gap.
+
+**Random splits and merges.** `TestSubscribersMissNothingAcrossRandomResharding` runs the real hubs and publishers over modelled shards in simulated time, with up to 1,000 splits and merges in a seed, subscribers that lag for 1.5 s, and polls that arrive late
+or twice. It found no bug in 5,000 seeds. Each of six bugs that were planted in the handling of splits, merges and late replies failed 31 to 185 of its 200 seeds. A fifth of the deposits lie in gaps, since a new shard retains nothing from before its split.

@@ -24,4 +24,4 @@ Before `finalize-upgrade` nothing is bounded.
 **Wrong guesses.** The first costs were 16 units for a leased item and 4 for an examined row. A batch of rejected `fill_or_kill` orders then took 122 ms. Reads of 256 accounts were at first not charged, because their
 size is in proportion to their cost, but they delayed others by 109 ms. `list_orders` seemed bounded by the gateway's response budget, and delayed them by 193 ms.
 
-**Checks.** The simulator's requests are too small for the budget. It passed 300 new seeds in a build with 150 free units and a budget of 600, in which its clients set `HasMoveLimit`, with equal digests on all replicas.
+**Checks.** A quarter of the simulator's `ledger` seeds have 150 free units and a budget of 600, and resubmit a refused command through the real queue of large moves. 97 such seeds had 21,702 refusals, with equal digests on all replicas.

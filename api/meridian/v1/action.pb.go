@@ -1945,8 +1945,8 @@ func (x *Return) GetRelease() bool {
 // or before the total value would exceed 2^63 - 1.
 //
 // The actor's proceeds are part of the action: goods arrive as one new top-level stack. Money beyond
-// 2^52, or all of it if the wallet may exceed 2^62, becomes payable instead. The makers' proceeds become
-// payable, and a settlement transaction delivers them soon after.
+// 2^52, or all of it if the wallet may exceed 2^62, becomes payable instead, as do units above the catalog's max_stack.
+// The makers' proceeds become payable, and a settlement transaction delivers them soon after, in stacks of at most that size.
 type PlaceOrder struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Commodity         uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
@@ -1970,7 +1970,7 @@ type PlaceOrder struct {
 	Metadata []byte `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// If not 0, an item of the actor other than item_id; CODE_ITEM_NOT_OWNED if the actor lacks it. All goods that the
 	// order buys or gets back, also in the actor's own actions, then become payable to that container. A settlement puts
-	// them into it as a new stack. It puts them at the top level instead if by then the account lacks the container, the
+	// them into it as new stacks. It puts them at the top level instead if by then the account lacks the container, the
 	// container has depth 8, or, only in market 0, it is checked out, even under a lease whose session was revoked during the settlement.
 	DeliveryContainerId uint64 `protobuf:"varint,11,opt,name=delivery_container_id,json=deliveryContainerId,proto3" json:"delivery_container_id,omitempty"`
 	Market              uint32 `protobuf:"varint,12,opt,name=market,proto3" json:"market,omitempty"`

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"testing"
@@ -220,5 +221,24 @@ func TestHandoffPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
 	c.deliverAmong()
 	if paidAt, debitAt := c.requireCode(payment, meridianv1.Code_CODE_OK).Timestamp, c.requireCode(debit, meridianv1.Code_CODE_OK).Timestamp; debitAt <= paidAt {
 		t.Fatalf("debit at %d, expected after the payment at %d that funds it", debitAt, paidAt)
+	}
+}
+
+// No rule of the coordinator can therefore end a handed-off action while the deciding shard is lost.
+func TestCoordinatorCannotTellACommittedHandoffFromARejectedOne(t *testing.T) {
+	var states [2][]byte
+	for index := range states {
+		c := newTestCluster(t)
+		buyer, seller := c.newAccount(1, 10), c.newAccount(2, int64(1+index))
+		trade := c.submit(c.newTransaction(buyer, pay(buyer, seller, 10), burnMoney(seller, 12)))
+		c.deliver(1, 2)
+		if isAcknowledged := c.earlyResponses[trade] != nil; isAcknowledged != (index == 1) {
+			t.Fatalf("the deciding shard answered %v to a seller with %d, expected a commit only with 2", c.earlyResponses[trade], 1+index)
+		}
+		c.runWithout(2)
+		states[index] = c.shards[3].AppendState(c.shards[1].AppendState(nil))
+	}
+	if !bytes.Equal(states[0], states[1]) {
+		t.Fatalf("the healthy shards have the states %x and %x, expected equal ones", states[0], states[1])
 	}
 }
