@@ -80,7 +80,7 @@ Simulated seeds ran in a build in which every page is large, two accounts are wi
 ## What stands in the way
 
 - One request can change 256 pages of 260 KiB, and each leader starts one. That is the remaining 1.3 times at 256 MiB, and the bystander's 180 ms. Only smaller pages avoid it.
-- A window follows the recent average, so a busy service with small accounts opens it for a burst on large ones. Actions with a session have none unless they are wide. One entry of those can exceed the limit.
+- A window follows the recent average, so a busy service with small accounts opens it for a burst on large ones. Transactions with a session [got one later](../bugs/players-deposits-had-no-window.md).
 - A deposit still reads and rewrites the whole row.
 - The moves' live heap was 460 to 590 MB in seven profiles of one node, two thirds of it resident pages. The peaks between the profiles were not explained.
 - The history's memtables, the logs' caches and the connections' buffers are in no budget. With 12 shards they took about 150 MB, so a limit below 1 GiB does not hold under `peak`.

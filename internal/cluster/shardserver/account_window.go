@@ -23,8 +23,8 @@ const (
 // A few bytes of a call can make its shards read and pin a large row a few rounds later, which the size of no entry predicts.
 // The shard's own accounts are the sample for all shards. The proposer's mutex protects all fields but countedLoads.
 type accountWindows struct {
-	// The wide calls have a window of their own, since the narrow actions without a session would never leave them room.
-	wide, narrow accountWindow
+	// The wide calls and the players' transactions have windows of their own, since the narrow actions without a session would never leave them room.
+	wide, narrow, player accountWindow
 	// wideLegs is the WindowLegCount of the unanswered wide calls.
 	wideLegs  reservation.Usage
 	tickCount uint32
@@ -45,6 +45,9 @@ func (w *accountWindows) getWindow(call *routing.Call) *accountWindow {
 	if isWideCall(call) {
 		return &w.wide
 	}
+	if call.HasSession {
+		return &w.player
+	}
 	return &w.narrow
 }
 
@@ -57,6 +60,7 @@ func (p *proposer) sampleAccountLoads(loads economy.CommandLoads) {
 		p.mutex.Lock()
 		w.wide.addSample(w.countedLoads.Wide, loads.Wide)
 		w.narrow.addSample(w.countedLoads.Narrow, loads.Narrow)
+		w.player.addSample(w.countedLoads.Player, loads.Player)
 		w.countedLoads = loads
 		p.scheduleAndUnlock()
 	}
@@ -73,7 +77,7 @@ func (p *proposer) ageAccountWindows() {
 	defer p.mutex.Unlock()
 	w := &p.deferred.windows
 	w.tickCount++
-	for _, window := range [...]*accountWindow{&w.wide, &w.narrow} {
+	for _, window := range [...]*accountWindow{&w.wide, &w.narrow, &w.player} {
 		if window.accountCount, window.loadedBytes = loadDecay*window.accountCount, loadDecay*window.loadedBytes; w.tickCount%ticksPerPeriod == 0 {
 			window.startedLegCounts[w.getPeriod()%2] = 0
 		}
@@ -82,14 +86,14 @@ func (p *proposer) ageAccountWindows() {
 
 // addCall sets the WindowLegCount of an admitted call that will be logged.
 func (w *accountWindows) addCall(call *routing.Call, header command.Header) {
-	legCount := header.LegCount
-	if command.IsWide(legCount) {
+	legCount, hasSession := header.LegCount, header.SessionLocation != 0
+	if command.IsWide(legCount) || hasSession {
 		legCount = command.CountUnleasedLegs(call.Payload)
 	}
-	if call.Class != routing.ClassInteractive || !command.IsWide(legCount) && (header.SessionLocation != 0 || !header.Type.IsAction()) {
+	if call.Class != routing.ClassInteractive || !command.IsWide(legCount) && (hasSession && header.Type != command.TypeTransaction || !header.Type.IsAction()) {
 		return
 	}
-	if call.WindowLegCount, call.StartPeriod = uint16(legCount), 0; isWideCall(call) {
+	if call.WindowLegCount, call.HasSession, call.StartPeriod = uint16(legCount), hasSession, 0; isWideCall(call) {
 		w.wideLegs.AddAmount(call.Caller.GetCredentialOwner(), legCount)
 	}
 }

@@ -20,16 +20,18 @@ const (
 
 // The lanes of deferredCalls.
 const (
-	// wideLane has the interactive calls that are wide, and interactiveLane the other actions.
+	// wideLane has the interactive calls that are wide, playerLane the other transactions with a session that name an account
+	// without a lease, and interactiveLane the other actions without a session.
 	wideLane = iota
+	playerLane
 	interactiveLane
 	bulkLane
 	laneCount
 )
 
 var (
-	laneClasses   = [laneCount]routing.Class{routing.ClassInteractive, routing.ClassInteractive, routing.ClassBulk}
-	lanePressures = [laneCount]memoryPressure{pressureCold, pressureCold, pressureBulk}
+	laneClasses   = [laneCount]routing.Class{routing.ClassInteractive, routing.ClassInteractive, routing.ClassInteractive, routing.ClassBulk}
+	lanePressures = [laneCount]memoryPressure{pressureCold, pressureFull, pressureCold, pressureBulk}
 )
 
 // deferredCalls holds admitted calls ahead of the proposer's queues, so that the work that loads or pins offline state is slowed at
@@ -67,7 +69,9 @@ func (p *proposer) selectLane(call *routing.Call, header command.Header) int {
 	case isWideCall(call) && p.getCredentialLoad(call) > int(call.WindowLegCount):
 		return wideLane
 	case header.SessionLocation != 0:
-		return laneCount
+		if call.WindowLegCount != 0 && !isWideCall(call) && p.getCredentialLoad(call) > maxLightCallCount {
+			return playerLane
+		}
 	case call.Class == routing.ClassBulk:
 		return bulkLane
 	case isWideCall(call):

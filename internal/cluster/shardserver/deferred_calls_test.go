@@ -177,8 +177,58 @@ func TestWideCallThatAwaitsAStalledShardLeavesTheirWindow(t *testing.T) {
 }
 
 func TestBurstOfNarrowActionsOnLargeAccountsStaysNearTheMemoryLimit(t *testing.T) {
-	const accountCount, itemCount, attributeBytes = 600, 100, 1000
 	c := newTestClusterWithShardCount(t, 1)
+	c.checkBurstOnLargeAccounts(func(account uint64) *meridianv1.Request { return c.newMint(account, account) })
+}
+
+func TestBurstOfPlayersDepositsToLargeAccountsStaysNearTheMemoryLimit(t *testing.T) {
+	c := newTestClusterWithShardCount(t, 1)
+	newPlayerAction := c.logInPlayer()
+	c.checkBurstOnLargeAccounts(func(uint64) *meridianv1.Request { return newPlayerAction() })
+}
+
+func TestPlayersDepositsWaitOnlyForTheirOwnWindow(t *testing.T) {
+	const callCount = windowLoadBytes / priorAccountBytes
+	c := newTestCluster(t)
+	newPlayerAction := c.logInPlayer()
+	c.setColdPressure(coldPressurePercent + 1)
+	for range 2 * callCount {
+		c.submitAs(1, routing.ClassInteractive, c.newPayout(0, 0))
+	}
+	var deposits []*testCall
+	for range 2 * callCount {
+		request := newPlayerAction()
+		request.GetAction().GetTransaction().Operations[0].GetMintMoney().Account = c.newAccount(c.slotMap.Ranges[0].Slots)
+		deposits = append(deposits, c.submitAs(2, routing.ClassInteractive, request))
+	}
+	if c.environment.RunFor(maxDeferralTime / 2); countDoneCalls(deposits) != len(deposits) {
+		t.Fatalf("%d deposits are answered, expected %d", countDoneCalls(deposits), len(deposits))
+	}
+	c.requireCommits(deposits...)
+}
+
+func TestPlayersWindowOpensForDepositsToAnotherShard(t *testing.T) {
+	const callCount = 4 * windowLoadBytes / priorAccountBytes
+	c := newTestCluster(t)
+	newPlayerAction, recipient := c.logInPlayer(), c.newAccount(c.slotMap.Ranges[1].Slots)
+	for _, expectedCount := range []int{callCount / 4, callCount} {
+		var deposits []*testCall
+		for range callCount {
+			request := newPlayerAction()
+			request.GetAction().GetTransaction().Operations[0].GetMintMoney().Account = recipient
+			deposits = append(deposits, c.submitAs(1, routing.ClassInteractive, request))
+		}
+		if queuedCount := len(c.groups[1].server.proposer.queued[routing.ClassInteractive]); queuedCount != expectedCount {
+			t.Fatalf("%d deposits started at once, expected %d", queuedCount, expectedCount)
+		}
+		c.requireCommits(deposits...)
+	}
+}
+
+// checkBurstOnLargeAccounts mints an item into each of many offline accounts, with the actor and the session of newRequest.
+func (c *testCluster) checkBurstOnLargeAccounts(newRequest func(account uint64) *meridianv1.Request) {
+	const accountCount, itemCount, attributeBytes = 600, 100, 1000
+	t := c.t
 	s, accounts := c.groups[1].server, make([]uint64, accountCount)
 	s.options.MemoryLimitBytes, s.memoryLimitBytes = func() int64 { return 2 * windowLoadBytes }, 2*windowLoadBytes
 	for index := range accounts {
@@ -197,7 +247,7 @@ func TestBurstOfNarrowActionsOnLargeAccountsStaysNearTheMemoryLimit(t *testing.T
 	}
 	var calls []*testCall
 	for _, account := range accounts {
-		request := c.newMint(account, account)
+		request := newRequest(account)
 		request.GetAction().GetTransaction().Operations[0].Body = &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1}}
 		calls = append(calls, c.start(request))
 	}

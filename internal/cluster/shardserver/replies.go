@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,7 +75,7 @@ func (b *replyBuffer) deliver(p *proposer) {
 	for index := range b.replies {
 		p.releaseCall(&b.replies[index].call)
 	}
-	if len(p.deferred.lanes[wideLane].calls)+len(p.deferred.lanes[interactiveLane].calls) > 0 {
+	if slices.ContainsFunc(p.deferred.lanes[:bulkLane], func(lane deferralLane) bool { return len(lane.calls) > 0 }) {
 		p.scheduleAndUnlock()
 	} else {
 		p.mutex.Unlock()

@@ -72,14 +72,21 @@ type residency struct {
 type AccountLoads struct{ AccountCount, LoadedBytes int64 }
 
 // CommandLoads has the AccountLoads of the commands that are command.IsWide, and of the other actions without a session but imports.
-type CommandLoads struct{ Wide, Narrow AccountLoads }
+// Player has those of the other transactions with a session that name an account without a lease. Their leased accounts count too:
+// a shard would get no sample if all its players paid into one account of another shard.
+type CommandLoads struct{ Wide, Narrow, Player AccountLoads }
 
 func (l *CommandLoads) addCommand(c *command.Command, accountCount int, loadedBytes int64) {
-	loads := &l.Wide
-	if !command.IsWide(len(c.Legs)) {
-		if loads = &l.Narrow; c.Session.Location != 0 || !c.Type.IsAction() || c.Type == command.TypeImport {
-			return
-		}
+	var loads *AccountLoads
+	switch {
+	case command.IsWide(len(c.Legs)):
+		loads = &l.Wide
+	case c.Session.Location == 0 && c.Type.IsAction() && c.Type != command.TypeImport:
+		loads = &l.Narrow
+	case c.Type == command.TypeTransaction && slices.ContainsFunc(c.Legs, func(leg command.Leg) bool { return leg.Epoch == 0 }):
+		loads = &l.Player
+	default:
+		return
 	}
 	*loads = AccountLoads{loads.AccountCount + int64(accountCount), loads.LoadedBytes + loadedBytes}
 }
