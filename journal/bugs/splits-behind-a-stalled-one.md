@@ -11,7 +11,7 @@
 A shard whose split follows one without a leader moves for a drain or for space, and no further split joins them. Its leader then replaces or withdraws the waiting proposal with each change of the voters, which become the child's.
 Cancelling the waiting splits was rejected: a leader may log one at any time.
 
-**Cost.** A change of the replica count still waits for those splits, and the status does not say what they wait for.
+**Cost.** A change of the replica count still waits for those splits, since a split is never cancelled. The status names the unavailable shard, which `TestStatusNamesTheShardForWhichASplitWaits` checks.
 
 **Tests.** `TestConcurrentSplitsTakeEffectAndAreRecordedInTheOrderOfTheirChildren` had asserted the wrong rule, and now asserts this one. `TestSplitWithoutALeaderAdmitsNoOtherAndBlocksNoDrain` and
 `TestWaitingSplitIsProposedAgainOrWithdrawnWhenItsVotersChange` are new. Two of the tester's three scripts recognized their timing by the hanging split command, which is the bug. Copies that recognize it by the first child's missing leader pass,

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -23,8 +24,21 @@ func (b *statusBuilder) addPlacementWarnings() {
 				record.Id, 100*measured.BusyFraction, hot.First, 100*hot.Share)
 		}
 	}
+	b.addSplitWarning()
 	b.addMergeWarning()
 	b.addSiteWarnings()
+}
+
+// addSplitWarning names the first split while any shard is unavailable, since its parent may have a transaction with that one.
+func (b *statusBuilder) addSplitWarning() {
+	parents := b.state.listSplittingShards()
+	index := slices.IndexFunc(b.status.Shards, func(shard *meridianv1.GroupStatus) bool { return shard.Leader == 0 || shard.Stalled })
+	if len(parents) == 0 || index < 0 {
+		return
+	}
+	unavailableID := cmp.Or(b.state.findStalledSplit(b.leaders).GetId(), b.status.Shards[index].Id)
+	b.addWarning("%d split(s), first that of shard %d, may wait until shard %d is available: merges and a change of the replica count wait for them",
+		len(parents), parents[0].Id, unavailableID)
 }
 
 func (b *statusBuilder) addMergeWarning() {

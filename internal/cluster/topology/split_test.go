@@ -108,6 +108,25 @@ func TestSplitWithoutALeaderAdmitsNoOtherAndBlocksNoDrain(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheShardForWhichASplitWaits(t *testing.T) {
+	const expected = "1 split(s), first that of shard 1, may wait until shard 3 is available"
+	p := newTestPlanner(t, 3, 3, 3, 3)
+	p.plan()
+	p.advance()
+	if _, err := p.startSplit(1, p.FindGroup(1).LastSlot); err != nil {
+		t.Fatal(err)
+	}
+	p.advance()
+	reports := map[uint32]*meridianv1.NodeReport{1: p.observer.getReport(1), 2: p.observer.getReport(2), 3: p.observer.getReport(3)}
+	if status := buildStatus(p.State, reports); hasWarning(status, "split(s)") {
+		t.Fatalf("warnings %q while every shard has a leader, expected none about the split", status.Warnings)
+	}
+	p.findLeaderReport(p.FindGroup(3)).Leader = false
+	if status := buildStatus(p.State, reports); !hasWarning(status, expected) {
+		t.Errorf("warnings %q, expected %q", status.Warnings, expected)
+	}
+}
+
 func TestWaitingSplitIsProposedAgainOrWithdrawnWhenItsVotersChange(t *testing.T) {
 	p := newTestPlanner(t, 3, 3, 2, 3)
 	p.plan()
