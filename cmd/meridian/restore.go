@@ -14,7 +14,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -63,7 +62,8 @@ func newRestoreCommand() *cobra.Command {
 					"The restore aborts those of sessions. If the old cluster still runs, upgrade it and take another backup.")
 			}
 			options, needsArchive := flags.init, checkArchiveDependency(command, source)
-			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(needsArchive), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
+			credentials, withheld := source.ListCredentials(time.Now())
+			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(needsArchive), uint32(len(source.Manifest.Shards)), credentials
 			var nodeFlags string
 			if needsArchive {
 				nodeFlags = " --archive ARCHIVE --archive-redundant"
@@ -75,7 +75,10 @@ func newRestoreCommand() *cobra.Command {
 				fmt.Fprintln(command.OutOrStdout(), "ARCHIVE is the old nodes' --archive. It holds history that the backup does not.")
 			}
 			printDeferredHistory(command, source, flags.replay.download.ArchiveLocation)
-			warnOfOutdatedCredentials(command, source.Manifest.Credentials)
+			for _, credential := range withheld {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: credential %q (ID %d) is restored as revoked: the old cluster's last rotation had not reissued it, and may have "+
+					"locked it out. If its holder needs access, run `meridian credential create`.\n", credential.Name, credential.Id)
+			}
 			directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
 			if files, _ := os.ReadDir(directory); len(files) > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Give the holders of the old cluster's %d other credentials their new files from %s.\n", len(files), directory)
@@ -200,22 +203,6 @@ func printDeferredHistory(command *cobra.Command, source *backup.Backup, archive
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Every initial node must be able to read %s, from which they fetch %s of old history while they serve.\n%s\n",
 			location, humanize.IBytes(uint64(bytesByLocation[location])), advice)
-	}
-}
-
-// warnOfOutdatedCredentials names the restored credentials that a rotation had not reissued. The nodes of 57a4dd7e list
-// those as valid also after its finish.
-func warnOfOutdatedCredentials(command *cobra.Command, credentials []*meridianv1.Credential) {
-	var latestGeneration uint32
-	for _, credential := range credentials {
-		latestGeneration = max(latestGeneration, credential.KeyGeneration)
-	}
-	for _, credential := range credentials {
-		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= time.Now().UnixNano()
-		if credential.KeyGeneration < latestGeneration && !credential.Revoked && !isExpired && credential.Role != meridianv1.Role_ROLE_JOIN {
-			fmt.Fprintf(command.ErrOrStderr(), "warning: credential %q (ID %d) has a new token, but was not reissued in the old cluster's last rotation. "+
-				"Revoke it if that had locked it out.\n", credential.Name, credential.Id)
-		}
 	}
 }
 

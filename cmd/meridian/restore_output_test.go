@@ -22,16 +22,3 @@ func TestRestoreCallsOnlyTheBackupLocationTemporary(t *testing.T) {
 		}
 	}
 }
-
-func TestRestoreWarnsOfEachValidCredentialOfAnEarlierKey(t *testing.T) {
-	var output strings.Builder
-	command := new(cobra.Command)
-	command.SetErr(&output)
-	warnOfOutdatedCredentials(command, []*meridianv1.Credential{
-		{Name: "vendor"}, {Name: "operator", KeyGeneration: 1}, {Name: "revoked", Revoked: true}, {Name: "expired", ExpireTime: 1},
-		{Name: "join", Role: meridianv1.Role_ROLE_JOIN},
-	})
-	if strings.Count(output.String(), "warning:") != 1 || !strings.Contains(output.String(), `"vendor"`) {
-		t.Errorf("the output is %q, expected one warning, of vendor", &output)
-	}
-}

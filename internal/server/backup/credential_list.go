@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 )
 
 // topologyHostTimeout bounds the delay of a backup by silent hosts of the topology group, without which shards still commit.
@@ -55,6 +56,30 @@ func removeLaterCredentials(listed, earlier []*meridianv1.Credential, cuts []*me
 	return slices.DeleteFunc(listed, func(credential *meridianv1.Credential) bool {
 		return !isEarlier[credential.Id] && credential.CreateTime > cutTime
 	})
+}
+
+// ListCredentials returns the credentials for a restore at now. Before cluster version 7, nodes may list a credential as valid although
+// a rotation has locked it out, and no backup says whether the rotation had finished. So each of an earlier key than the newest is then
+// returned as revoked. withheld has those that would otherwise have got a token.
+func (b *Backup) ListCredentials(now time.Time) (credentials, withheld []*meridianv1.Credential) {
+	credentials = slices.Clone(b.Manifest.Credentials)
+	if slices.ContainsFunc(b.Manifest.Shards, func(shard *meridianv1.ShardBackup) bool {
+		return clusterversion.Version(shard.Cut.GetClusterVersion()) >= clusterversion.Version7
+	}) {
+		return credentials, nil
+	}
+	var latestGeneration uint32
+	for _, credential := range credentials {
+		latestGeneration = max(latestGeneration, credential.KeyGeneration)
+	}
+	for index, credential := range credentials {
+		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= now.UnixNano()
+		if credential.KeyGeneration < latestGeneration && !credential.Revoked && !isExpired && credential.Role != meridianv1.Role_ROLE_JOIN {
+			credentials[index], withheld = credential.CloneVT(), append(withheld, credential)
+			credentials[index].Revoked = true
+		}
+	}
+	return credentials, withheld
 }
 
 // mergeCredentials returns the union of lists, in order of creation.

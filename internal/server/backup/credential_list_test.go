@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -75,5 +77,20 @@ func TestBackupHasTheCredentialChangesThatAShardLeaderMissed(t *testing.T) {
 				t.Fatalf("collectCredentials returned %v and %v, expected %v", actual, err, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestOldBackupRestoresEachCredentialOfAnEarlierKeyAsRevoked(t *testing.T) {
+	listed := []*meridianv1.Credential{
+		{Name: "vendor"}, {Name: "operator", KeyGeneration: 1}, {Name: "revoked", Revoked: true}, {Name: "expired", ExpireTime: 1},
+		{Name: "join", Role: meridianv1.Role_ROLE_JOIN},
+	}
+	// From version 7 on, a valid credential of an earlier key is of a rotation in progress.
+	for version, expectedCount := range map[uint32]int{0: 1, 6: 1, 7: 0} {
+		shards := []*meridianv1.ShardBackup{{Cut: &meridianv1.ShardCut{}}, {Cut: &meridianv1.ShardCut{ClusterVersion: version}}}
+		credentials, withheld := (&Backup{Manifest: &meridianv1.BackupManifest{Shards: shards, Credentials: listed}}).ListCredentials(time.Now())
+		if !slices.Equal(withheld, listed[:expectedCount]) || credentials[0].Revoked != (expectedCount == 1) || !slices.Equal(credentials[1:], listed[1:]) {
+			t.Errorf("version %d: the credentials are %v and %v are withheld, expected that only the first %d change", version, credentials, withheld, expectedCount)
+		}
 	}
 }

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestInitialCredentialReplacesOnlyOneOfTheBackup(t *testing.T) {
@@ -25,16 +23,4 @@ func TestInitialCredentialReplacesOneThatWasReissued(t *testing.T) {
 	if selected := selectRestoredCredentials(old, []*meridianv1.Credential{{Id: 9, Name: "service", Role: meridianv1.Role_ROLE_SERVICE}}, time.Now()); len(selected) > 0 {
 		t.Fatalf("the restored credentials are %v, expected none beside the initial one", selected)
 	}
-}
-
-// The nodes of 57a4dd7e list a credential as valid after a forced finish of a rotation, and a manifest does not record that finish.
-func TestKnownIssueOldBackupRevivesALockedOutCredential(t *testing.T) {
-	old := []*meridianv1.Credential{
-		{Id: 1, Name: "operator", Role: meridianv1.Role_ROLE_OPERATOR, KeyGeneration: 1}, {Id: 2, Name: "vendor", Role: meridianv1.Role_ROLE_SERVICE},
-	}
-	var violation error
-	if selectRestoredCredentials(old, nil, time.Now())["vendor"] != nil {
-		violation = errors.New("the restore issues a token for a credential of key generation 0, which the finish of the rotation had locked out")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
