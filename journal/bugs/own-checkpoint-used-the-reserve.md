@@ -10,5 +10,14 @@
 
 **Test.** `TestMachineOnAnExhaustedDiskGetsNoChanceToSaveItsOwnCheckpoint` fails without the fix. The tester's script passes in the form that restarts the follower on the full disk.
 
-**What remains.** In its other form, another file takes the space while the follower works off its backlog, and the disk still reached 0 in the one run after the fix. The node resumed once space was freed, and the audit passed.
-Probably a checkpoint or a compaction had begun before; I did not confirm that. Neither stops for the reserve, and a follower now has one in progress for most of such a backlog. No test shows this.
+## A write in progress used the reserve
+
+In the script's other form, another file takes the space while the follower works off its backlog. The disk still reached 0, and the restarted replica could not open. The log named the checkpoint's staging file:
+the rule of 64 MiB only keeps a checkpoint from starting.
+
+**Fix.** The file system of the state machines checks the free space after each 256 KiB of a file, and lets the write wait if it would leave under 16 MiB. Small files and Pebble's manifest may use the rest, and an Open needs no others.
+Aborting the checkpoint instead would not cover compactions or the history, and Pebble cannot take a failed write.
+
+**Cost.** One `statfs` for each 256 KiB. A checkpoint that would just have fitted now waits for space, so the reserve is small: it has 112 of the 128 MiB at which a node stops taking entries.
+
+**Test.** `TestLargeFileWaitsAndLeavesTheReserveToSmallOnes`. The script failed with the earlier binary, and passed in 3 of 3 runs, in which the replica opened and replayed its log on the full disk.

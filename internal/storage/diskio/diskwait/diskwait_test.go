@@ -77,3 +77,45 @@ func TestStoreLosesNothingIfEveryWriteFindsTheDiskFull(t *testing.T) {
 		}
 	}
 }
+
+// smallFS has sizeBytes for the files in its root directory.
+type smallFS struct {
+	vfs.FS
+	sizeBytes int64
+}
+
+func (fs *smallFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	names, err := fs.List(directory)
+	freeBytes := fs.sizeBytes
+	for _, name := range names {
+		info, _ := fs.Stat(name)
+		freeBytes -= info.Size()
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0))}, err
+}
+
+func TestLargeFileWaitsAndLeavesTheReserveToSmallOnes(t *testing.T) {
+	disk, waitCount := &smallFS{FS: vfs.NewMem(), sizeBytes: 20 << 20}, 0
+	var files *diskwait.FS
+	writeFile := func(name string, sizeBytes int) {
+		file, err := files.Create("/"+name, vfs.WriteCategoryUnspecified)
+		for ; err == nil && sizeBytes > 0; sizeBytes -= 4096 {
+			_, err = file.Write(make([]byte, 4096))
+		}
+		if err != nil || file.Close() != nil {
+			t.Fatal(err)
+		}
+	}
+	files = diskwait.NewFS(disk, func(err error) {
+		usage, _ := disk.GetDiskUsage("/")
+		if waitCount++; waitCount > 1 || usage.AvailBytes < 15<<20 || usage.AvailBytes > 17<<20 {
+			t.Fatalf("wait %d is at %d free bytes, expected one at about 16 MiB: %v", waitCount, usage.AvailBytes, err)
+		}
+		writeFile("OPTIONS-1", 8192)
+		writeFile("MANIFEST-2", 2<<20)
+		disk.sizeBytes += 64 << 20
+	})
+	if writeFile("3.sst", 24<<20); waitCount != 1 {
+		t.Errorf("the table was written after %d waits, expected 1", waitCount)
+	}
+}
