@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/server/audit"
 )
+
+const maxAuditAttemptCount = 3
 
 func newAuditCommand() *cobra.Command {
 	var asJSON bool
@@ -44,11 +50,16 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
+// runAudit starts again, on any node, if its node stops or dies. A node that answers has already retried the shards.
 func runAudit(ctx context.Context, connection *connectionFlags) (report *meridianv1.AuditReport, err error) {
-	err = connection.callGRPC(ctx, func(channel *grpc.ClientConn) (err error) {
-		report, err = meridianv1.NewAuditorClient(channel).Audit(ctx, &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-		return err
-	})
+	for attemptCount, isNodeLost := 0, true; isNodeLost && attemptCount < maxAuditAttemptCount; attemptCount++ {
+		isNodeLost = false
+		err = connection.callGRPC(ctx, func(channel *grpc.ClientConn) (err error) {
+			report, err = meridianv1.NewAuditorClient(channel).Audit(ctx, &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+			isNodeLost = status.Code(err) == codes.Unavailable && !strings.HasPrefix(status.Convert(err).Message(), audit.IncompleteMessage)
+			return err
+		})
+	}
 	return report, err
 }
 

@@ -16,6 +16,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
+// IncompleteMessage starts the error of an audit for which a shard has stayed unavailable.
+const IncompleteMessage = "the audit did not complete"
+
 // Server implements the Auditor service.
 type Server struct {
 	meridianv1.UnimplementedAuditorServer
@@ -39,7 +42,7 @@ func (s *Server) Audit(ctx context.Context, _ *meridianv1.AuditRequest) (*meridi
 	defer releaseLock()
 	cut, err := s.queries.TallyCut(ctx)
 	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "the audit did not complete: %v", err)
+		return nil, status.Errorf(codes.Unavailable, "%s: %v", IncompleteMessage, err)
 	}
 	return makeReport(cut), nil
 }
