@@ -27,7 +27,7 @@ func (b *statusBuilder) addSharedAddressWarnings() {
 	for _, node := range b.status.Nodes {
 		address := node.Location.GetClientAddress()
 		if ids := nodeIDs[address]; len(ids) > 1 && ids[0] == node.Id {
-			b.addWarning("%d nodes, the first of which are %d and %d, advertise the same client address %s, so backups fail and clients cannot reach a shard's leader: "+
+			b.addWarning("%d nodes, the first of which are %d and %d, advertise the same client address %s, so backups need their own addresses and clients cannot reach a shard's leader: "+
 				"give each its own --advertise, and name a load balancer with --certificate-host", len(ids), ids[0], ids[1], address)
 		}
 	}

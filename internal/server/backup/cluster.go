@@ -39,6 +39,8 @@ type Cluster struct {
 	detectors   map[string]*failureDetector
 	// addresses has those of the credentials and of every node that a status has listed.
 	addresses []string
+	// answeringNodes has the ID of the node that has last answered a status at an address, or 0.
+	answeringNodes map[string]uint32
 	// statusCount counts the calls of findShards, each of which asks another node first.
 	statusCount int
 	// identity is that of the first statuses.
@@ -49,7 +51,7 @@ type Cluster struct {
 func NewCluster(credentials *client.Credentials) *Cluster {
 	return &Cluster{
 		credentials: credentials, addresses: slices.Clone(credentials.Addresses),
-		connections: map[string]*grpc.ClientConn{}, detectors: map[string]*failureDetector{},
+		connections: map[string]*grpc.ClientConn{}, detectors: map[string]*failureDetector{}, answeringNodes: map[string]uint32{},
 	}
 }
 

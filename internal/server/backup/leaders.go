@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -35,12 +39,14 @@ type clusterView struct {
 	leaders []leader
 	// retiredShards is from the same status as the shards of leaders.
 	retiredShards []*meridianv1.RetiredShard
+	// addressError, if it is not nil, says why a live node cannot be called.
+	addressError error
 }
 
 // verifyLeaders returns an error if a shard has no leader.
 func (v *clusterView) verifyLeaders() error {
 	if index := slices.IndexFunc(v.leaders, func(found leader) bool { return !found.isKnown() }); index >= 0 {
-		return fmt.Errorf("shard %d has no leader", v.leaders[index].shard)
+		return errors.Join(fmt.Errorf("shard %d has no leader", v.leaders[index].shard), v.addressError)
 	} else if len(v.leaders) == 0 {
 		return errors.New("the status lists no shard")
 	}
@@ -95,7 +101,7 @@ func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
 			}
 			var err error
 			statuses = append(statuses, answer.status)
-			if view, err = c.mergeStatuses(statuses); err != nil || view.verifyLeaders() == nil {
+			if view, err = c.mergeStatuses(statuses); err != nil || view.verifyLeaders() == nil && view.addressError == nil {
 				return view, err
 			}
 		}
@@ -130,13 +136,15 @@ func (c *Cluster) getStatus(ctx context.Context, address string) (*meridianv1.Cl
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	current, err := meridianv1.NewClusterClient(asked.connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+	var answering peer.Peer
+	current, err := meridianv1.NewClusterClient(asked.connection).GetStatus(ctx, &meridianv1.GetStatusRequest{}, grpc.Peer(&answering))
 	if err == nil {
 		err = c.pinIdentity(ClusterIdentity{current.ClusterId, current.FormationId})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
 	}
+	c.recordAnsweringNode(address, &answering)
 	return current, nil
 }
 
@@ -170,13 +178,24 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 		}
 	}
 	view, liveNodes := &clusterView{ClusterIdentity: c.getIdentity(), ancestorClusterIDs: newest.AncestorClusterIds}, map[uint32]node{}
+	liveCounts := map[string]int{}
+	for _, listed := range newest.Nodes {
+		if isLive[listed.Id] {
+			liveCounts[listed.Location.GetClientAddress()]++
+		}
+	}
 	for _, listed := range newest.Nodes {
 		if address := listed.Location.GetClientAddress(); address != "" {
+			var addressError error
+			if isLive[listed.Id] && liveCounts[address] > 1 {
+				address, addressError = c.findOwnAddress(listed)
+				view.addressError = cmp.Or(view.addressError, addressError)
+			}
 			connected, err := c.connect(address)
 			if err != nil {
 				return nil, err
 			}
-			if view.nodes = append(view.nodes, connected); isLive[listed.Id] {
+			if view.nodes = append(view.nodes, connected); isLive[listed.Id] && addressError == nil {
 				liveNodes[listed.Id] = connected
 			}
 			if slices.ContainsFunc(newest.TopologyGroup.GetReplicas(), func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == listed.Id }) {

@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 )
 
 func TestViewHasAChildThatOnlyOneStatusLists(t *testing.T) {
@@ -26,5 +30,20 @@ func TestStatusOfAnotherFormationIsRefused(t *testing.T) {
 	}
 	if cluster.pinIdentity(ClusterIdentity{"own", "second"}) == nil {
 		t.Fatal("a status of formation second was accepted after one of formation first")
+	}
+}
+
+func TestLeaderThatIsOnlyKnownByASharedAddressIsReported(t *testing.T) {
+	cluster, location := NewCluster(&client.Credentials{}), &meridianv1.NodeLocation{ClientAddress: "balancer:1"}
+	cluster.connections["balancer:1"], cluster.detectors["balancer:1"] = new(grpc.ClientConn), new(failureDetector)
+	view, err := cluster.mergeStatuses([]*meridianv1.ClusterStatus{{
+		Nodes:  []*meridianv1.NodeStatus{{Id: 1, Live: true, Location: location}, {Id: 2, Live: true, Location: location}},
+		Shards: []*meridianv1.GroupStatus{{Id: 1, Leader: 1}},
+	}})
+	if err == nil {
+		err = view.verifyLeaders()
+	}
+	if err == nil || !strings.Contains(err.Error(), "node 1 advertises the address balancer:1") {
+		t.Errorf("the error is %v, expected the shared address", err)
 	}
 }
