@@ -54,7 +54,7 @@ func TestContinuousBackupReportsItsTime(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	root, results := newRootCommand(), make(chan error, 1)
 	root.SetErr(io.Discard)
-	root.SetArgs([]string{"backup", "--follow", t.TempDir(), "--cluster-dir", r.cluster.Directory()})
+	root.SetArgs([]string{"backup", "--follow", clustertest.AllowBackupLocation(t, t.TempDir()), "--cluster-dir", r.cluster.Directory()})
 	go func() { results <- root.ExecuteContext(ctx) }()
 	isReported := func() bool { return !strings.Contains(r.scrapeNode(0), "\nmeridian_last_backup_timestamp_seconds 0\n") }
 	for deadline := time.Now().Add(time.Minute); !isReported() && time.Now().Before(deadline); {

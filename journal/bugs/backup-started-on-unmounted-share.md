@@ -19,7 +19,30 @@ A command that starts there cannot tell, so the upgrade notes ask the operator t
 | A field of the topology | It needs a cluster version, and would protect nothing until that is finalized |
 | The host name as part of the path | It changes with each start of a container |
 
-**Cost.** A second machine that uses the same path for another disk needs that directory once. The first start at a path is not protected, nor is a path that only an earlier release has used.
+**Cost.** A second machine that uses the same path for another disk needs that directory once.
 
 **Tests.** `TestFollowerNeverWritesToTheMountPointOfItsLocation`, `TestRunningCommandDoesNotContinueAnOlderBackupInItsMountPoint`. `TestEachLocationHasItsOwnReaderID` now creates `catalog` for its second backup at one path.
-`TestKnownIssueFirstFollowerWritesToTheMountPoint` shows the first start, and is expected to fail.
+
+## The first start
+
+The nodes know nothing of a new path, so the first command still wrote below an unmounted share. So did every plain `backup`, such as a nightly one.
+
+Two signs of a mount point now stop a command before it writes:
+
+| Sign | Applies to | The operator overrides it by |
+|---|---|---|
+| `/etc/fstab` lists the path or an ancestor, and nothing is mounted there | Both kinds of backup, also if the mount point has an earlier backup | Removing the entry |
+| The location, or the directory in which it would be created, is empty, and nothing is mounted on it | The first `--follow` | Creating `catalog`, as for a known path |
+
+| Option | Why not |
+|---|---|
+| The operator always confirms, as for [a redundant archive](mount-point-became-the-archive.md) | It leaves no case open, but fails every first start, also on a mounted share. There the node deletes the other copies. Here nothing is deleted, and the misplaced backup is whole and restores |
+| The second sign for a plain backup too | Its documented target is a new or empty directory, each time |
+| The first sign for a restore's output | A stale entry would stop a recovery |
+
+**Cost.** A first `--follow` in a new, empty directory needs one `mkdir`. The tests' and the benchmark's temporary directories are such directories.
+
+**What remains.** A mount point that `/etc/fstab` does not list passes if it has files, if a container has it as a volume, or for a plain backup. Nothing that the command can see tells it from any other directory.
+`TestLimitFirstFollowerWritesToAMountPointWithFiles` shows it.
+
+**Tests.** `TestFirstFollowerDoesNotWriteToAnEmptyMountPoint`, `TestPathBelowAListedMountPointNeedsItsMount` and `TestOnlyAnEmptyDirectoryIsAPossibleMountPoint`.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -32,6 +34,10 @@ type continuousBackup struct {
 func (r *run) startContinuousBackup(ctx context.Context) error {
 	if !r.WithContinuousBackup || r.workers.index != 0 {
 		return nil
+	}
+	// That confirms the empty directory, which could be a mount point.
+	if err := os.Mkdir(filepath.Join(r.directories.continuousBackup, "catalog"), 0o700); err != nil {
+		return err
 	}
 	followContext, cancel := context.WithCancel(ctx)
 	results := make(chan error, 1)

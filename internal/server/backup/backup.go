@@ -20,6 +20,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -71,6 +72,9 @@ type attempt struct {
 
 // BackUp writes a backup of the cluster and returns its manifest.
 func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.BackupManifest, error) {
+	if err := directories.RequireMounted(options.Directory, directories.MountTablePath); err != nil {
+		return nil, err
+	}
 	isShared, err := prepareOutputDirectory(options.Directory)
 	if err != nil {
 		return nil, err

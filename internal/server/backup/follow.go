@@ -14,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 )
 
 const (
@@ -96,7 +97,7 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if isBucket {
 		store, err = archive.OpenStore(workContext, options.Location)
 	} else {
-		err = verifyOutputDirectory(options.Location, repositoryDirectories...)
+		err = cmp.Or(directories.RequireMounted(options.Location, directories.MountTablePath), verifyOutputDirectory(options.Location, repositoryDirectories...))
 	}
 	if err != nil {
 		return err

@@ -68,15 +68,33 @@ func TestFollowerNeverWritesToTheMountPointOfItsLocation(t *testing.T) {
 	restoreLocation(t, location).assertBalance(1, 77)
 }
 
-func TestKnownIssueFirstFollowerWritesToTheMountPoint(t *testing.T) {
+func TestFirstFollowerDoesNotWriteToAnEmptyMountPoint(t *testing.T) {
 	c, mountPoint := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
-	follower := c.startFollower(mountPoint)
-	c.waitUntilRestorable(mountPoint)
+	location := filepath.Join(mountPoint, "ledger/continuous")
+	for _, refused := range []string{mountPoint, location} {
+		assertCommandFails(t, "create the directory "+filepath.Join(refused, "catalog"), "backup", "--follow", refused, "--cluster-dir", c.Directory())
+	}
+	if entries, err := os.ReadDir(mountPoint); err != nil || len(entries) > 0 {
+		t.Fatalf("the mount point has %v with error %v, expected nothing", entries, err)
+	}
+	requireNoError(t, os.MkdirAll(filepath.Join(location, "catalog"), 0o700))
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	follower.stop()
+}
+
+// No table lists this mount point, and nothing else tells it from any other directory.
+func TestLimitFirstFollowerWritesToAMountPointWithFiles(t *testing.T) {
+	c, mountPoint := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	location := filepath.Join(mountPoint, "continuous")
+	requireNoError(t, os.WriteFile(filepath.Join(mountPoint, "stray"), nil, 0o600))
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
 	follower.stop()
 	// The mount of the empty share hides the files of the mount point.
 	requireNoError(t, errors.Join(os.Rename(mountPoint, filepath.Join(t.TempDir(), "hidden")), os.Mkdir(mountPoint, 0o700)))
 	var violation error
-	if output, err := runCommand(t, "backup", "verify", "--checksums-only", mountPoint); err != nil {
+	if output, err := runCommand(t, "backup", "verify", "--checksums-only", location); err != nil {
 		violation = fmt.Errorf("the command succeeded before its share was mounted, and the share has no backup: %s", output)
 	}
 	knownissue.ExpectFailure(t, violation)

@@ -27,7 +27,7 @@ type followerProcess struct {
 }
 
 func (c *testCluster) startFollower(location string, arguments ...string) *followerProcess {
-	arguments = append([]string{"backup", "--follow", location, "--cluster-dir", c.Directory()}, arguments...)
+	arguments = append([]string{"backup", "--follow", clustertest.AllowBackupLocation(c.t, location), "--cluster-dir", c.Directory()}, arguments...)
 	process := &followerProcess{Cmd: exec.CommandContext(c.ctx, clustertest.GetBinary(c.t), arguments...), t: c.t}
 	process.Stdout, process.Stderr = &process.output, &process.output
 	requireNoError(c.t, process.Start())

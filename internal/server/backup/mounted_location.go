@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 )
 
 // mountedLocation is the store of a directory. Without any of repositoryDirectories, that is the mount point
@@ -54,7 +55,8 @@ func openDirectoryLocation(ctx context.Context, path string, reader *logReader) 
 	reader.directory = strings.ToValidUTF8(absolutePath, "\uFFFD")
 	if location.verifyMount() != nil {
 		// Another command may have begun the backup meanwhile.
-		if err := verifyDirectoryIsNew(ctx, reader.view.nodes, reader.directory); err != nil && location.verifyMount() != nil {
+		err := cmp.Or(verifyNoMountPoint(absolutePath), verifyDirectoryIsNew(ctx, reader.view.nodes, reader.directory))
+		if err != nil && location.verifyMount() != nil {
 			return nil, err
 		}
 	}
@@ -63,6 +65,16 @@ func openDirectoryLocation(ctx context.Context, path string, reader *logReader) 
 	}
 	location.Store, err = archive.OpenStore(ctx, path)
 	return location, err
+}
+
+// verifyNoMountPoint returns an error if a new backup at path needs the operator's confirmation, which is catalogDirectory.
+func verifyNoMountPoint(path string) error {
+	mountPoint, err := directories.FindPossibleMountPoint(path)
+	if mountPoint == "" {
+		return err
+	}
+	return fmt.Errorf("%s is empty, and may be a mount point: mount its share; to start a new backup there as it is, create the directory %s",
+		mountPoint, filepath.Join(path, catalogDirectory))
 }
 
 // prepareDirectories closes a location without objects to other users, and opens a setgid one to its group.

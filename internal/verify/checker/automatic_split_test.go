@@ -129,7 +129,7 @@ func (c *recordedCluster) waitForPlannedSplit(t *testing.T) (leader *localcluste
 func startContinuousBackup(t *testing.T, cluster *recordedCluster, directory string) (stop func()) {
 	t.Helper()
 	var output strings.Builder
-	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "backup", "--follow", directory, "--cluster-dir", cluster.Directory())
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "backup", "--follow", clustertest.AllowBackupLocation(t, directory), "--cluster-dir", cluster.Directory())
 	command.Stdout, command.Stderr = &output, &output
 	requireNoError(t, command.Start())
 	return func() {

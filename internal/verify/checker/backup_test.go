@@ -35,7 +35,8 @@ func checkIncrementalBackup(t *testing.T, location, reliableLocation string) {
 		output.Close()
 	})
 	startBackup := func() *exec.Cmd {
-		command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "backup", "--follow", location, "--base-interval=1s", "--retain=2s", "--cluster-dir", cluster.Directory())
+		command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "backup", "--follow", clustertest.AllowBackupLocation(t, location),
+			"--base-interval=1s", "--retain=2s", "--cluster-dir", cluster.Directory())
 		command.Stdout, command.Stderr = output, output
 		requireNoError(t, command.Start())
 		return command

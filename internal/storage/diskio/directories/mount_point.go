@@ -1,0 +1,69 @@
+package directories
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// MountTablePath is the file that lists the file systems which the machine is meant to mount.
+const MountTablePath = "/etc/fstab"
+
+var mountTableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
+
+// findExistingAncestor returns path if it exists, or else its nearest ancestor that does, absolute and without symbolic links.
+func findExistingAncestor(path string) (string, error) {
+	for path, err := filepath.Abs(path); ; path = filepath.Dir(path) {
+		if err != nil {
+			return "", err
+		}
+		if resolved, err := filepath.EvalSymlinks(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return resolved, err
+		}
+	}
+}
+
+// RequireMounted returns an error if path, which need not exist, is at or below a mount point of the file at tablePath on
+// which nothing is mounted. A table that cannot be read lists none.
+func RequireMounted(path, tablePath string) error {
+	existing, err := findExistingAncestor(path)
+	if err != nil {
+		return err
+	}
+	table, _ := os.ReadFile(tablePath)
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
+			continue
+		}
+		// Resolving the mount point of another share could hang.
+		mountPoint := filepath.Clean(mountTableEscapes.Replace(fields[1]))
+		if strings.HasPrefix(existing+"/", mountPoint+"/") && !isMountRoot(mountPoint) {
+			return fmt.Errorf("%s lists %s, but nothing is mounted there: mount its share", tablePath, mountPoint)
+		}
+	}
+	return nil
+}
+
+// FindPossibleMountPoint returns the directory that path is, or in which it would be created, if that looks like the mount point of
+// an unmounted share: it is empty, and nothing is mounted on it. Otherwise it returns "".
+func FindPossibleMountPoint(path string) (string, error) {
+	existing, err := findExistingAncestor(path)
+	if err != nil {
+		return "", err
+	}
+	directory, err := os.Open(existing)
+	if err != nil {
+		// The user may be allowed to write to it without a listing.
+		return "", nil
+	}
+	defer directory.Close()
+	if _, err := directory.Readdirnames(1); !errors.Is(err, io.EOF) || isMountRoot(existing) {
+		return "", nil
+	}
+	return existing, nil
+}

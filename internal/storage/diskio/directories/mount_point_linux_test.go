@@ -1,0 +1,47 @@
+package directories
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// makeTree returns a directory with the empty directories "my share" and "my share2", and a link to the first.
+func makeTree(t *testing.T) string {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	if err = errors.Join(err, os.Mkdir(root+"/my share", 0o700), os.Mkdir(root+"/my share2", 0o700), os.Symlink("my share", root+"/link")); err != nil {
+		t.Fatal(err)
+	}
+	return root
+}
+
+func TestPathBelowAListedMountPointNeedsItsMount(t *testing.T) {
+	root := makeTree(t)
+	table := "# a " + root + "\r\n\r\n/dev/sda1 / ext4\r\nproc /proc proc\nswap none swap\nserver:/export\t" + root + `/my\040share/ nfs nofail 0 0`
+	if err := errors.Join(os.WriteFile(root+"/fstab", []byte(table), 0o600), os.Mkdir(root+"/my share/earlier", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for path, isRefused := range map[string]bool{
+		root + "/my share": true, root + "/my share/earlier": true, root + "/my share/new/backup": true, root + "/link/new": true,
+		root + "/my share2": false, root + "/new": false, "/proc/new": false,
+	} {
+		if err := RequireMounted(path, root+"/fstab"); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "mount its share") {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", path, err, isRefused)
+		}
+		if err := RequireMounted(path, root+"/missing"); err != nil {
+			t.Errorf("%s: the error without a table is %v", path, err)
+		}
+	}
+}
+
+func TestOnlyAnEmptyDirectoryIsAPossibleMountPoint(t *testing.T) {
+	root := makeTree(t)
+	share := root + "/my share"
+	for path, expected := range map[string]string{share: share, share + "/new/backup": share, root + "/link": share, root: "", root + "/new": ""} {
+		if found, err := FindPossibleMountPoint(path); err != nil || found != expected {
+			t.Errorf("%s: found %q with error %v, expected %q", path, found, err, expected)
+		}
+	}
+}
