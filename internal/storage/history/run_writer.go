@@ -62,7 +62,8 @@ func (w *runWriter) addPosting(added posting) {
 	if w.index == indexRequest {
 		w.requests.addKey(added.key)
 		w.filter.keyCount += added.key / unorderedRequestBit
-	} else if w.index == indexSegment {
+	}
+	if w.index == indexSegment {
 		w.segmentPostings = append(w.segmentPostings, added)
 	}
 	w.leafBytes += putVarintPair(w.leaf[w.leafBytes:], added.key-w.base.key, encodeZigzag(int64(added.address-w.base.address)))
