@@ -18,7 +18,7 @@ import (
 )
 
 func TestFifthReleaseStillUsesALocationWithIncrementalBases(t *testing.T) {
-	r, location := &upgradeRun{t: t, newBinary: clustertest.GetBinary(t)}, t.TempDir()
+	r, location := &upgradeRun{t: t, newBinary: clustertest.GetBinary(t)}, clustertest.AllowBackupLocation(t, t.TempDir())
 	world := newRandomWorld()
 	r.oldBinary, world.supportedFields = buildRelease(t, "1093685")
 	r.recordedCluster = startRecordedCluster(t, localcluster.Options{Binary: r.oldBinary, ShardCount: 2, NodeArguments: []string{"--history-segment-size=32KiB"}})
