@@ -62,24 +62,25 @@ func (c *Cluster) findLeaders(ctx context.Context) (*clusterView, error) {
 	return view, view.verifyLeaders()
 }
 
-// findShards returns once the nodes' statuses name a leader of each shard, or once every node has answered or failed.
+// findShards returns once the nodes' statuses name a leader of each shard, or once every node has answered, failed or gone silent.
 // A node that is cut off from its peers answers too, and knows no leader or a deposed one.
 func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		status *meridianv1.ClusterStatus
-		err    error
+		address string
+		status  *meridianv1.ClusterStatus
+		err     error
 	}
-	results, isAsked := make(chan result), map[string]bool{}
+	results, isAsked, isPending := make(chan result), map[string]bool{}, map[string]bool{}
 	askNodes := func(addresses ...string) {
 		for _, address := range addresses {
 			if !isAsked[address] {
-				isAsked[address] = true
+				isAsked[address], isPending[address] = true, true
 				go func() {
 					current, err := c.getStatus(ctx, address)
 					select {
-					case results <- result{current, err}:
+					case results <- result{address, current, err}:
 					case <-ctx.Done():
 					}
 				}()
@@ -89,15 +90,25 @@ func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
 	askNodes(c.selectFirstAddress()...)
 	var statuses []*meridianv1.ClusterStatus
 	failures := []error{errors.New("no node has answered")}
-	for hedge := time.After(statusHedgeDelay); len(statuses)+len(failures)-1 < len(isAsked); askNodes(c.listAddresses()...) {
+	hedge, probes := time.After(statusHedgeDelay), time.NewTicker(probeInterval)
+	defer probes.Stop()
+	for len(isPending) > 0 {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-hedge:
+		case <-probes.C:
+			// The statuses may be from before an election, which the caller's next attempt learns of.
+			if !c.areAllSilent(isPending) {
+				continue
+			} else if view != nil {
+				return view, nil
+			}
 		case answer := <-results:
+			delete(isPending, answer.address)
 			if answer.err != nil {
 				failures = append(failures, answer.err)
-				continue
+				break
 			}
 			var err error
 			statuses = append(statuses, answer.status)
@@ -105,6 +116,7 @@ func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
 				return view, err
 			}
 		}
+		askNodes(c.listAddresses()...)
 	}
 	if view == nil {
 		err := errors.Join(failures...)
@@ -114,6 +126,18 @@ func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
 		return nil, err
 	}
 	return view, nil
+}
+
+// areAllSilent probes the nodes at addresses, and reports whether none of them answers.
+func (c *Cluster) areAllSilent(addresses map[string]bool) bool {
+	areSilent := true
+	for address := range addresses {
+		if probed, err := c.connect(address); err == nil {
+			probed.detector.startProbe()
+			areSilent = areSilent && probed.detector.isSilent(minSilenceTimeout)
+		}
+	}
+	return areSilent
 }
 
 // selectFirstAddress returns at most one address, and another at each call, so that no node's stale status is used twice in a row.
