@@ -7,7 +7,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
-// openArchiver runs before the node joins, so that a wrong flag registers no node.
+// openArchiver runs before the node joins, so that a wrong flag registers no node. The archive's calls end with ctx until
+// detachArchiver, and then with stopArchiver.
 func (p *process) openArchiver(ctx context.Context) error {
 	identity, err := readIdentity(p.config.DataDirectory)
 	if err != nil {
@@ -20,6 +21,8 @@ func (p *process) openArchiver(ctx context.Context) error {
 	} else if (topology.State{Topology: identity.Topology}).IsUnformed() && !p.hasCoreFiles() {
 		config.NodeState = archive.NodeUnformed
 	}
-	p.archiver, err = archive.Open(ctx, config, p.config.Logger)
+	archiveContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	p.stopArchiver, p.detachArchiver = stop, context.AfterFunc(ctx, stop)
+	p.archiver, err = archive.Open(archiveContext, config, p.config.Logger)
 	return err
 }

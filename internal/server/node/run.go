@@ -83,8 +83,11 @@ type process struct {
 	startTime time.Duration
 	core      *Core
 	archiver  *archive.Archiver
-	gateway   *gateway.Gateway
-	scrubber  scrub.Scrubber
+	// openArchiver describes stopArchiver and detachArchiver.
+	stopArchiver   func()
+	detachArchiver func() bool
+	gateway        *gateway.Gateway
+	scrubber       scrub.Scrubber
 	// files has the old history of a restore, until it is fetched.
 	files *deferred.FS
 	// served is set once core and gateway are.
@@ -132,6 +135,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	// A stopping node still serves, also from the archive, until its handover has finished.
+	p.detachArchiver()
 	go p.archiver.MeasureGrowth(ctx, p.measureHistorySizes)
 	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
 	select {
@@ -351,6 +356,7 @@ func (p *process) stop() error {
 		p.handOver()
 	}
 	p.isStopping.Store(true)
+	p.stopArchiver()
 	p.gateway.Close()
 	p.transport.Close()
 	p.lineages.SaveChanges()
