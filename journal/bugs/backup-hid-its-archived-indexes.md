@@ -9,6 +9,6 @@
 **Fix.** `NeedsArchive` runs the verification of the archive against a store that records any read. That uses the one piece of code that knows what a state refers to.
 Clearing the runs at a restore was not built: the state is replicated, and a later copy of the same backup by another release would differ.
 
-**Cost.** The three commands open each shard's rows once more. A cluster whose archive is really lost still cannot replace the archived run of a closed log.
+**Cost.** The three commands open each shard's rows once more. A lost archive can be replaced while the replicas have all segments, [also for a closed log](damaged-run-of-a-closed-log-stayed.md): `TestMergedShardFillsAnEmptyArchiveThatReplacesItsOwn`.
 
 **Test.** `TestBackupThatRefersToAnArchivedIndexNeedsTheArchive`. The tester's script was rerun with one change: it creates the file that confirms a redundant archive.
