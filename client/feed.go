@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/dovetailforge/meridian/api/access"
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -32,6 +34,8 @@ const (
 	feedAdviceInterval = time.Second
 )
 
+var errFeedTimeout = errors.New("the node has sent no batch")
+
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
 // resumes on another, also one that has joined since, with no gap or repeat. It returns nil at the end that StopAtPresent or EndTimestamp sets,
 // and otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
@@ -44,7 +48,10 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 	reader.request.AcceptRecordParts = true
 	var retryDeadline time.Time
 	for {
+		startTime := time.Now()
 		err := convertStatus(reader.readFromNode(ctx, reader.selectAddress()))
+		// A node ends a stalled feed sooner, so the rest of a longer attempt was the wait for its turn.
+		retryDeadline = retryDeadline.Add(max(0, time.Since(startTime)-maxFeedTimeout))
 		switch {
 		case reader.consumeError != nil:
 			return reader.consumeError
@@ -179,10 +186,10 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 
 // readBatches reads one stream of ledger, until it fails or exceeds the timeout for a batch.
 func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerClient) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.book.configured), maxFeedAttemptsPerTimeout), 8))
-	watchdog, startTime := &feedWatchdog{input: &r.input, cancel: cancel}, time.Now()
+	watchdog, startTime := &feedWatchdog{input: &r.input, cancel: func() { cancel(errFeedTimeout) }}, time.Now()
 	watchdog.restartTimeout(timeout)
 	defer watchdog.stopTimeout()
 	stream, err := ledger.Feed(ctx, r.request)
@@ -225,6 +232,9 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 	if ctx.Err() != nil {
 		// The empty batches may have been the wait for a large record, which needs a longer timeout.
 		r.failureCount = failureCountSinceAdvance
+	}
+	if errors.Is(context.Cause(ctx), errFeedTimeout) && status.Code(err) == codes.Canceled {
+		return fmt.Errorf("%w within %v; `meridian status` names a shard that is unavailable or damaged", errFeedTimeout, timeout)
 	}
 	return err
 }

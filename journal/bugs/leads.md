@@ -41,7 +41,7 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | queries | `hasTransaction` has no barrier, or a fixed timeout | Refuted by reading: it asks every shard, and a record's position exists only once one has stored a part. Its timeout grows ([feed-timeouts.md](feed-timeouts.md)) |
 | queries | The audit's tally, or all wallets of an account, exceed a frame | Fixed: [feed-of-compressible-records.md](feed-of-compressible-records.md) |
 | queries | A tally or a large record never passes a slow link or archive | Fixed: [feed-timeouts.md](feed-timeouts.md) |
-| queries | `export` retries a page that is damaged on all replicas without end | Only read. It prints each failure and omits no record. Without `--follow` it ends after two minutes without a batch, but an empty batch restarts those, so a hang is not ruled out |
+| queries | `export` retries a page that is damaged on all replicas without end | Refuted on real processes: [export-retry-deadline.md](export-retry-deadline.md) |
 | ledger | A held delivery container, or any other wait, stops all settlements | Fixed: [blocked-payees.md](blocked-payees.md) |
 | ledger | A read with a remote book, or of three shards, blocks accounts | Fixed: [cancellable-reads.md](cancellable-reads.md) |
 | ledger | An older node drops a newer client's guard | Fixed: [unknown-action-fields.md](unknown-action-fields.md) |
@@ -77,4 +77,4 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | record | Two nodes exited after a split, because a link of an existing file failed | Seen only on the tester's FUSE disk, and not after a change of its link counts. The cause is inferred |
 | record | An issuer who accepts their own priced exchange gets code 100 | [Fixed later](own-exchange-and-old-closure.md) |
 | clients | A closed request ID has an old timestamp on an idle shard | [Fixed later](own-exchange-and-old-closure.md) |
-| clients | A finite export's retry deadline runs while it waits for a feed permit | Only read, and not tried |
+| clients | A finite export's retry deadline runs while it waits for a feed permit | Fixed: [export-retry-deadline.md](export-retry-deadline.md) |
