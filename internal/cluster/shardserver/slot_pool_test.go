@@ -1,12 +1,10 @@
 package shardserver
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestQueriesAndReadsLeaveTheSlotsOfActions(t *testing.T) {
@@ -152,17 +150,25 @@ func TestOneLocationLeavesCheckoutSlotsToItsCredential(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneCallerTakesItsCredentialsSessionSlots(t *testing.T) {
+// A gateway passes on 3,072 session calls and 8,192 checkouts of one stream.
+func TestStreamThatNamesThousandsOfLocationsLeavesSlotsToItsCredential(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
-	for index := range uint64(classLimits[routing.ClassSession].outstandingCount) {
-		admitSessionCall(p, command.TypeRenewSession, 1, 1000+index)
+	admitCheckout := func(location uint64) bool {
+		checkout := command.Command{Type: command.TypeCheckout, Actor: location, Session: command.Session{Location: location, Incarnation: 1}}
+		return p.admitCall(routing.Call{Class: routing.ClassCheckout, Caller: routing.MakeCaller(1), Payload: checkout.Append(nil)}, 0)
 	}
-	var violation error
-	if !admitSessionCall(p, command.TypeRenewSession, 1, 2) {
-		violation = errors.New("the renewal of location 2 was refused beside its credential's renewals of thousands of locations")
+	for index := range uint64(3072) {
+		admitSessionCall(p, command.TypeRenewSession, 1, 10_000+index)
+	}
+	for index := range uint64(8192) {
+		admitCheckout(10_000 + index)
+	}
+	for location := uint64(1); location <= 1000; location++ {
+		if !admitSessionCall(p, command.TypeRenewSession, 1, location) || !admitCheckout(location) {
+			t.Fatalf("the renewal or the checkout of location %d was refused, expected a slot", location)
+		}
 	}
 	if !admitSessionCall(p, command.TypeRenewSession, 2, 3) {
-		t.Fatal("the renewal of credential 2 was refused, expected a slot")
+		t.Error("the renewal of credential 2 was refused, expected a slot")
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
-// Pool is a kind of memory with a budget of its own. No pool borrows from another, so nothing delays a session renewal.
+// Pool is a kind of memory with a budget of its own. No pool borrows from another, so other work leaves the memory of session renewals.
 type Pool uint8
 
 // The pools. The first four hold the requests in flight of each routing.Class.

@@ -34,7 +34,9 @@ const (
 // that one slow request does not hold back the others.
 type exchange struct {
 	gateway *Gateway
-	ctx     context.Context
+	// id is unique in the gateway.
+	id  uint64
+	ctx context.Context
 	// cancel ends a stream, and is nil for a unary call.
 	cancel context.CancelCauseFunc
 	// countProgress is set with cancel. Its result grows while the caller reads a large batch.
@@ -103,7 +105,7 @@ type pendingBatch struct {
 // initializeExchange prepares a zero exchange, whose ctx must end.
 func (g *Gateway) initializeExchange(ctx context.Context, e *exchange, writer writeScheduler) {
 	e.gateway, e.ctx, e.credential, e.writer, e.drained = g, ctx, auth.GetCredential(ctx), writer, make(chan struct{}, 1)
-	e.lingerPolicy = newLingerPolicy(g.options.MinLinger)
+	e.id, e.lingerPolicy = g.lastExchangeID.Add(1), newLingerPolicy(g.options.MinLinger)
 	g.admission.InitializeConnection(&e.admission, e.credential.GetId(), e)
 }
 

@@ -102,6 +102,7 @@ type Gateway struct {
 	closeSockets             context.CancelFunc
 	// reportingCount is the number of streams that tell their callers why they end.
 	reportingCount atomic.Int64
+	lastExchangeID atomic.Uint64
 
 	tokenlessConnections  handshakes.Limiter
 	sharedPublicCallCount atomic.Int64

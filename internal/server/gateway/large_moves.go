@@ -36,6 +36,9 @@ func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload 
 	movequeue.Resubmit(m.call, movedBytes, movequeue.Caller{
 		Context: e.ctx, Cluster: options.Cluster, SlotMap: options.GetSlotMap(), Runtime: options.Runtime,
 		OnTimeout: func() {
+			if checkout, isCheckout := m.sink.(*sessionCall); isCheckout {
+				checkout.releaseSlots()
+			}
 			e.gateway.counters.overloadedCount.Add(1)
 			e.finishRequest(token, largeMoveDelayResponse, false)
 		},

@@ -25,17 +25,24 @@ const (
 	// maxSessionCallCount bounds the calls in flight of one location and type. The router and a shard's leader have fewer slots for
 	// session calls than the session budget admits, so one instance could otherwise queue thousands ahead of the others' renewals.
 	maxSessionCallCount = 32
+	// These bound the calls in flight of one stream for one shard. The router and the leader count locations, so a stream that names
+	// thousands would otherwise take the last quarter of its credential's session slots, and the reserve of the checkouts.
+	maxStreamSessionCallCount, maxStreamCheckoutCount = 3072, 8192
 )
 
 var (
 	errTooManyPausedStreams = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED,
 		"more than %d gRPC streams wait for their callers to read, and the credential has the most", maxPausedStreamCount)}
 	tooManySessionCalls = newFailure(meridianv1.Code_CODE_OVERLOADED, "the location has %d such session calls in flight", maxSessionCallCount)
+	tooManyStreamCalls  = newFailure(meridianv1.Code_CODE_OVERLOADED,
+		"the stream has %d session calls or %d checkouts in flight on one shard", maxStreamSessionCallCount, maxStreamCheckoutCount)
 )
 
 // reservationClasses are the gateway's classes in the node's tree of reservations.
 type reservationClasses struct {
 	feeds, feedMemory, pausedStreams, sessionCalls *reservation.Class
+	// The callers of these classes are pairs of an exchange and a shard.
+	streamSessionCalls, streamCheckouts *reservation.Class
 }
 
 func newReservationClasses(options *Options) reservationClasses {
@@ -50,6 +57,9 @@ func newReservationClasses(options *Options) reservationClasses {
 		}),
 		pausedStreams: newClass(reservation.Options{Limit: reservation.Limit{Base: maxPausedStreamCount}}),
 		sessionCalls:  newClass(reservation.Options{Limit: reservation.Limit{Base: math.MaxInt32, CallerMax: maxSessionCallCount}}),
+
+		streamSessionCalls: newClass(reservation.Options{Limit: reservation.Limit{Base: math.MaxInt32, CallerMax: maxStreamSessionCallCount}}),
+		streamCheckouts:    newClass(reservation.Options{Limit: reservation.Limit{Base: math.MaxInt32, CallerMax: maxStreamCheckoutCount}}),
 	}
 }
 
@@ -68,25 +78,42 @@ func (g *Gateway) pauseStream(ctx context.Context, cancel context.CancelCauseFun
 	return func() { g.classes.pausedStreams.Release(paused) }
 }
 
-// sessionCall is the sink of a session call, whose slot it holds until the reply.
+// sessionCall is the sink of a session call or a checkout, whose slots it holds until the reply.
 type sessionCall struct {
-	class *reservation.Class
-	slot  reservation.Reservation
-	sink  routing.Sink
+	// locationClass is nil for a checkout.
+	streamClass, locationClass *reservation.Class
+	streamSlot, locationSlot   reservation.Reservation
+	sink                       routing.Sink
 }
 
-// admitSessionCall returns a sink that passes the reply to sink, or nil if the location has too many calls.
-func (g *Gateway) admitSessionCall(sink routing.Sink, compiled *command.Command) routing.Sink {
-	admitted := &sessionCall{class: g.classes.sessionCalls, sink: sink}
-	admitted.slot.Owner = reservation.Owner{Credential: compiled.CredentialID, Caller: routing.MakeLocationCaller(compiled.Actor, compiled.Type)}
-	if !admitted.class.TryReserve(&admitted.slot, 1) {
-		return nil
+// admitSessionCall gives call, a session call or a checkout, a sink that holds its slots, unless its stream or its location has too many.
+func (e *exchange) admitSessionCall(call *routing.Call, compiled *command.Command) *meridianv1.Error {
+	classes, shard := &e.gateway.classes, e.gateway.options.GetSlotMap().FindShard(compiled.Slot)
+	admitted := &sessionCall{streamClass: classes.streamCheckouts, sink: call.Sink}
+	if call.Class == routing.ClassSession {
+		admitted.streamClass, admitted.locationClass = classes.streamSessionCalls, classes.sessionCalls
 	}
-	return admitted
+	admitted.streamSlot.Owner = reservation.Owner{Credential: compiled.CredentialID, Caller: e.id<<16 | uint64(shard)}
+	if !admitted.streamClass.TryReserve(&admitted.streamSlot, 1) {
+		return tooManyStreamCalls
+	}
+	admitted.locationSlot.Owner = reservation.Owner{Credential: compiled.CredentialID, Caller: routing.MakeLocationCaller(compiled.Actor, compiled.Type)}
+	if admitted.locationClass != nil && !admitted.locationClass.TryReserve(&admitted.locationSlot, 1) {
+		admitted.releaseSlots()
+		return tooManySessionCalls
+	}
+	call.Sink = admitted
+	return nil
+}
+
+func (c *sessionCall) releaseSlots() {
+	if c.streamClass.Release(&c.streamSlot); c.locationClass != nil {
+		c.locationClass.Release(&c.locationSlot)
+	}
 }
 
 // DeliverReply implements routing.Sink.
 func (c *sessionCall) DeliverReply(token uint64, status routing.Status, payload []byte) {
-	c.class.Release(&c.slot)
+	c.releaseSlots()
 	c.sink.DeliverReply(token, status, payload)
 }

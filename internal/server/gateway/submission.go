@@ -256,10 +256,10 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		compiled.SetResolver(credential)
 	}
 	call.Caller, compiled.CredentialID = routing.MakeCaller(credential.Id), credential.Id
-	if call.Class == routing.ClassSession {
-		if call.Sink = s.gateway.admitSessionCall(call.Sink, compiled); call.Sink == nil {
+	if call.Class == routing.ClassSession || call.Class == routing.ClassCheckout {
+		if failure = s.exchange.admitSessionCall(&call, compiled); failure != nil {
 			s.overloadedCount++
-			return tooManySessionCalls
+			return failure
 		}
 	}
 	call.Slot, call.Commodity, compiled.HasMoveLimit = compiled.Slot, compiled.Order.Commodity, shard.NeedsWorkLimit(compiled)
