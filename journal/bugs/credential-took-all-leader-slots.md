@@ -16,6 +16,6 @@ and `overload` 10,504 and 10,439. All four are within 0.3% of the offered rate. 
 **Tests.** `TestOneCredentialLeavesAReserveOfEachLimit`, `TestStandingQueueOfOneCredentialAdmitsAnother`, `TestOneCredentialLeavesCheckoutSlotsInTheRouter`, `TestQueriesIdentifyTheirCredential`,
 `TestCallsIdentifyTheirCredential`, `TestQueryContextIdentifiesItsCredential`.
 
-**Still open.** One location can take the checkout slots of its own credential: `TestKnownIssueOneCallerTakesItsCredentialsCheckoutSlots`.
+One caller could still take the checkout slots of its own credential, which [was fixed later](credential-took-all-session-slots.md#one-stream-took-its-credentials-slots).
 
 **Later.** [The tree of reservations](../design/reservation-tree.md) replaced this mechanism, and has the current tests and figures.

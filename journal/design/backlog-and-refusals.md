@@ -64,4 +64,5 @@ Deferred requests counted toward the half for the oldest requests, but could not
 
   The last more than doubles the cluster's queue, and was not kept. Gateways would have to share their waits, or send clients to each other. `TestKnownIssueSlowerGatewayBearsAWholeDeficit` shows it.
 - In a deficit of 25% for 24 s, arrival order would give at most 8 s. The half that protects light connections from a flood costs the busy ones the rest. On a large cluster, one busy instance also exceeds the sixth of a node from which its age does not count.
-- A deferred request for a saturated book still holds back the later ones of its connection. That was read, not measured.
+- The calls of 20 and 40 s on twelve machines are not explained. [A saturated key](../bugs/saturated-key-blocked-the-backlog.md) did make other calls of the backlog wait that long, but nothing shows that those runs had one.
+  Sixteen simulated runs of 40 s, at 90 to 103% of the capacity with pauses or lost shards, did not show the pattern: where the p99 was below 2 s, no call took over 3.1 s.

@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"math"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -24,6 +25,7 @@ type BacklogState struct {
 	endTime, submitTime time.Duration
 	// IsDeferred is set while an attempt from the backlog is queued or sent. It must be sent as a deferred request.
 	IsDeferred bool
+	group      uint8
 }
 
 // IsInBacklog reports whether a call that awaits a retry does so in the backlog.
@@ -36,14 +38,16 @@ func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endT
 // spare capacity. A client's share of the node's queue follows the size of its backlog, so that all finish together.
 //
 // The oldest call is sent first. The calls of a failing group follow in the order of their backoffs, so that the old calls of a
-// shard that is still down do not keep the client from finding one that is back.
+// shard that is still down do not keep the client from finding one that is back. A group that has half of the window gets
+// more only if no other has a due call, so that a saturated book or account does not delay the rest of the backlog.
 type backlog struct {
 	// A call moves from retries to byAge once it is due and its group is not failing. There its entry has its submitTime.
 	retries, byAge retryQueue
 	// budget limits the retries while the outage lasts.
 	budget budget
-	// inFlightCount is the number of calls with IsDeferred.
+	// inFlightCount is the number of calls with IsDeferred, and groupCounts that of each group.
 	inFlightCount int
+	groupCounts   [math.MaxUint8 + 1]int32
 	// peakCount is the greatest number of waiting calls since the backlog was last empty.
 	peakCount int
 }
@@ -62,7 +66,7 @@ func (b *backlog) isEmpty() bool { return b.retries.entryCount+b.byAge.entryCoun
 func (s *Scheduler) queueBacklogRetries(now time.Duration) (nextTime time.Duration) {
 	b := &s.backlog
 	for b.retries.entryCount > 0 {
-		index := b.retries.findNextGroup(now, &s.isFailing)
+		index := s.findNextGroup(&b.retries, now, noGroupLimit)
 		first := b.retries.groups[index][0]
 		if now < first.time || s.isFailing[first.group] {
 			break
@@ -73,16 +77,22 @@ func (s *Scheduler) queueBacklogRetries(now time.Duration) (nextTime time.Durati
 			b.byAge.addEntry(first)
 		}
 	}
-	return min(s.queueRetries(&b.byAge, now, b), s.queueRetries(&b.retries, now, b))
+	for _, groupLimit := range [...]int{b.getWindow() / 2, noGroupLimit} {
+		nextTime = min(s.queueRetries(&b.byAge, now, b, groupLimit), s.queueRetries(&b.retries, now, b, groupLimit))
+	}
+	return nextTime
 }
+
+func (b *backlog) getWindow() int { return minBacklogWindow + b.peakCount/backlogWindowDivisor }
 
 // admitRetry implements limiter.
 func (b *backlog) admitRetry(now time.Duration, retried *BacklogState) bool {
-	if b.inFlightCount >= minBacklogWindow+b.peakCount/backlogWindowDivisor || !b.budget.admitRetry(now, retried) {
+	if b.inFlightCount >= b.getWindow() || !b.budget.admitRetry(now, retried) {
 		return false
 	}
 	retried.IsDeferred = true
 	b.inFlightCount++
+	b.groupCounts[retried.group]++
 	return true
 }
 
@@ -91,6 +101,7 @@ func (s *Scheduler) EndAttempt(ended *BacklogState) {
 	if ended.IsDeferred {
 		ended.IsDeferred = false
 		s.backlog.inFlightCount--
+		s.backlog.groupCounts[ended.group]--
 	}
 }
 
@@ -110,7 +121,7 @@ func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (is
 	if !state.IsInBacklog(retryTime) {
 		return false
 	}
-	state.submitTime = delayed.SubmitTime
+	state.submitTime, state.group = delayed.SubmitTime, delayed.Group
 	s.backlog.addRetry(delayed.makeEntry(retryTime))
 	s.budgetedRetries.addEntry(delayed.makeEntry(state.endTime))
 	return true

@@ -30,14 +30,17 @@ func (q *retryQueue) addEntry(added entry) {
 	q.entryCount++
 }
 
-// findNextGroup returns the index of the heap whose first entry is next. The queue is not empty.
-func (q *retryQueue) findNextGroup(now time.Duration, isFailing *[math.MaxUint8 + 1]bool) (nextIndex int) {
-	nextTime, isNextPreferred := Never, false
+const noGroupLimit = math.MaxInt
+
+// findNextGroup returns the index of the heap of q whose first entry is next, among the groups that have fewer than groupLimit
+// deferred calls in flight. It returns -1 if there is none.
+func (s *Scheduler) findNextGroup(q *retryQueue, now time.Duration, groupLimit int) (nextIndex int) {
+	nextIndex, nextTime, isNextPreferred := -1, Never, false
 	for index, firstTime := range q.firstTimes {
-		if isNextPreferred && firstTime >= nextTime {
+		if isNextPreferred && firstTime >= nextTime || int(s.backlog.groupCounts[q.groupNumbers[index]]) >= groupLimit {
 			continue
 		}
-		isPreferred := firstTime <= now && !isFailing[q.groupNumbers[index]]
+		isPreferred := firstTime <= now && !s.isFailing[q.groupNumbers[index]]
 		if isPreferred || !isNextPreferred && firstTime < nextTime {
 			nextIndex, nextTime, isNextPreferred = index, firstTime, isPreferred
 		}

@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -46,14 +45,14 @@ func TestUnavailableShardDoesNotDelayTheRetriesOfOthers(t *testing.T) {
 // BenchmarkRetryQueue removes and adds one entry of a backlog that has calls of every group.
 func BenchmarkRetryQueue(b *testing.B) {
 	var queue retryQueue
-	var isFailing [math.MaxUint8 + 1]bool
+	var scheduler Scheduler
 	addEntry := func(index int) { queue.addEntry(entry{time: time.Duration(index), group: uint8(rand.Uint32())}) }
 	const entryCount = 100_000
 	for index := range entryCount {
 		addEntry(index)
 	}
 	for index := entryCount; b.Loop(); index++ {
-		queue.removeFirstEntry(queue.findNextGroup(time.Hour, &isFailing))
+		queue.removeFirstEntry(scheduler.findNextGroup(&queue, time.Hour, noGroupLimit))
 		addEntry(index)
 	}
 }

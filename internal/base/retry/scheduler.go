@@ -111,7 +111,7 @@ func (s *Scheduler) AddAnswer(group uint8, isRetry bool) {
 
 // QueueDueRetries queues the retries that should not wait for a batch, and returns the time at which to call it again.
 func (s *Scheduler) QueueDueRetries(now time.Duration) (nextTime time.Duration) {
-	nextTime = s.queueRetries(&s.freeRetries, now, nil)
+	nextTime = s.queueRetries(&s.freeRetries, now, nil, noGroupLimit)
 	if batchTime := s.lastBatchTime + batchDelay; now >= batchTime {
 		return min(nextTime, s.queueLimitedRetries(now))
 	} else if s.budgetedRetries.entryCount > 0 {
@@ -127,7 +127,7 @@ func (s *Scheduler) QueueRetriesForBatch(now time.Duration) {
 }
 
 func (s *Scheduler) queueLimitedRetries(now time.Duration) (nextTime time.Duration) {
-	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueBacklogRetries(now))
+	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget, noGroupLimit), s.queueBacklogRetries(now))
 }
 
 // limiter limits the rate of the retries in one queue.
@@ -136,10 +136,13 @@ type limiter interface {
 	admitRetry(now time.Duration, retried *BacklogState) bool
 }
 
-// queueRetries queues the due calls of retries that rateLimiter, unless it is nil, admits.
-func (s *Scheduler) queueRetries(retries *retryQueue, now time.Duration, rateLimiter limiter) (nextTime time.Duration) {
+// queueRetries queues the due calls of retries that rateLimiter, unless it is nil, admits. groupLimit is that of findNextGroup.
+func (s *Scheduler) queueRetries(retries *retryQueue, now time.Duration, rateLimiter limiter, groupLimit int) (nextTime time.Duration) {
 	for retries.entryCount > 0 {
-		index := retries.findNextGroup(now, &s.isFailing)
+		index := s.findNextGroup(retries, now, groupLimit)
+		if index < 0 {
+			break
+		}
 		first := retries.groups[index][0]
 		state := s.options.Calls.FindWaitingCall(first.tag, first.attemptCount)
 		switch {

@@ -276,3 +276,18 @@ func TestRequestForSaturatedKeyLeavesTheLaneOfItsConnection(t *testing.T) {
 		t.Errorf("keys %v started, expected %d among them", keys, otherKey)
 	}
 }
+
+func TestDeferredRequestDoesNotWaitBehindOneThatLacksResponseMemory(t *testing.T) {
+	node, read, action := newTestNode(t, Budgets{}), newRequest(1), newRequest(2)
+	read.MaxResponseBytes, read.IsDeferred, action.IsDeferred = 1<<20, true, true
+	slowReader, connection := node.connect(1), node.connect(1)
+	slowReader.SetOutput(int(DefaultBudgets[PoolResponses] / 2))
+	node.expectDecision(connection, read, DecisionQueue)
+	node.expectDecision(connection, action, DecisionQueue)
+	for _, expected := range []*Request{action, read} {
+		if due := node.TakeDueRequests(nil, 10); len(due) != 1 || due[0].Key != expected.Key || due[0].IsExpired {
+			t.Fatalf("%+v are due, expected the start of %+v", due, expected)
+		}
+		slowReader.SetOutput(0)
+	}
+}

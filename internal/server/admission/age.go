@@ -95,7 +95,7 @@ func (c *Controller) observeLane(scanned *lane) {
 		stats.isInScan, stats.nextOldestTime = true, never
 		c.queue.scannedCredentials = append(c.queue.scannedCredentials, scanned.credential)
 	}
-	if len(scanned.requests) == 0 || scanned.arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane || scanned.number == deferredLane {
+	if len(scanned.requests) == 0 || scanned.arrivalTime >= stats.nextOldestTime || scanned.number == memoryLane || scanned.isDeferred {
 		return
 	}
 	if !scanned.connection.isFlooding(c.hashKey(scanned.requests[0].Key)) {
@@ -112,7 +112,15 @@ func (c *Controller) finishScan(now time.Duration) {
 
 // isFlooding reports whether the connection or the key with keyHash holds too much for the age of its requests to count.
 func (c *Connection) isFlooding(keyHash uint32) bool {
-	return max(c.usage[PoolInteractive].Load(), c.controller.keys.getCost(keyHash)) >= c.controller.limiter.getLimit(priorityOrdinary)/floodDivisor
+	return c.usage[PoolInteractive].Load() >= c.controller.getFloodBytes() || c.controller.isKeyFlooding(keyHash)
+}
+
+func (c *Controller) isKeyFlooding(keyHash uint32) bool {
+	return keyHash != 0 && c.keys.getCost(keyHash) >= c.getFloodBytes()
+}
+
+func (c *Controller) getFloodBytes() int64 {
+	return c.limiter.getLimit(priorityOrdinary) / floodDivisor
 }
 
 // hasCapacityByAge reports whether a request of owner that arrived at arrivalTime may start for its age, unless it is flooding.

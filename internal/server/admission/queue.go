@@ -67,6 +67,8 @@ func (r *QueuedRequest) getQueuedBytes() int64 { return int64(len(r.Encoded) + q
 type laneID struct {
 	connection *Connection
 	number     uint32
+	// isDeferred is set for deferredLane, and for the lanes into which deferred requests step aside from it.
+	isDeferred bool
 }
 
 // lane holds requests in arrival order, and is never empty.
@@ -108,15 +110,19 @@ type queue struct {
 	deferredShare      deferredShare
 }
 
-// findLane returns the lane of connection with laneNumber, or nil.
-func (q *queue) findLane(connection *Connection, laneNumber uint32) *lane {
-	if laneNumber == connectionLane {
-		return connection.mainLane.Load()
+func (q *queue) getLane(id laneID) *lane {
+	if id.number == connectionLane {
+		return id.connection.mainLane.Load()
 	}
-	return q.lanesByID[laneID{connection, laneNumber}]
+	return q.lanesByID[id]
 }
 
-// setLane stores what findLane returns for id.
+// findLane returns the lane of the ordinary requests of connection with laneNumber, or nil.
+func (q *queue) findLane(connection *Connection, laneNumber uint32) *lane {
+	return q.getLane(laneID{connection: connection, number: laneNumber})
+}
+
+// setLane stores what getLane returns for id.
 func (q *queue) setLane(id laneID, value *lane) {
 	switch {
 	case id.number == connectionLane:
@@ -130,9 +136,10 @@ func (q *queue) setLane(id laneID, value *lane) {
 
 // addRequest copies request and its Encoded field into a lane.
 func (q *queue) addRequest(laneNumber uint32, request *QueuedRequest) {
-	target := q.findLane(request.Connection, laneNumber)
+	id := laneID{request.Connection, laneNumber, request.IsDeferred}
+	target := q.getLane(id)
 	if target == nil {
-		target = &lane{laneID: laneID{request.Connection, laneNumber}, credential: request.Connection.credential}
+		target = &lane{laneID: id, credential: request.Connection.credential}
 		target.arrivalTime, target.expiryTime = request.ArrivalTime, request.getExpiryTime()
 		q.lanes = append(q.lanes, target)
 		q.setLane(target.laneID, target)
@@ -269,7 +276,7 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 
 // isBlocked cheaply finds most of the lanes whose first request cannot start.
 func (c *Controller) isBlocked(waiting *lane) bool {
-	if waiting.number == deferredLane {
+	if waiting.isDeferred {
 		return c.isDeferredLimitReached(waiting.credential, 0)
 	}
 	var keyBytes int64
@@ -299,7 +306,7 @@ func (c *Controller) isDeferredLimitReached(owner *credential, slackBytes int64)
 func (c *Controller) serveTurn(served *lane, due []QueuedRequest, now time.Duration, maxCount int) []QueuedRequest {
 	for {
 		earlierCount := len(due)
-		if due = c.serveLane(served, due, now, maxCount); len(due) == earlierCount || served.number != deferredLane {
+		if due = c.serveLane(served, due, now, maxCount); len(due) == earlierCount || !served.isDeferred {
 			return due
 		}
 		if served.turnEndTime = cmp.Or(served.turnEndTime, now); len(served.requests) == 0 || served.arrivalTime >= served.turnEndTime {
@@ -315,9 +322,9 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 		first := &served.requests[0]
 		obstacle := noLane
 		if first.IsExpired = now >= first.getExpiryTime() || first.isTooLate(now, c.limiter.getRecentLatency()); !first.IsExpired {
-			obstacle = c.startQueuedRequest(first, startedBytes)
+			obstacle = c.startQueuedRequest(first, served.number, startedBytes)
 		}
-		if obstacle == served.number || obstacle == connectionLane {
+		if obstacle == served.number || obstacle == connectionLane || obstacle == deferredLane {
 			break
 		}
 		if obstacle != noLane {
@@ -342,14 +349,13 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 	return due
 }
 
-// startQueuedRequest charges request and returns noLane, or else returns the lane for its obstacle. slackBytes is
+// startQueuedRequest charges request, the first of the lane laneNumber, and returns noLane, or else returns the lane for its obstacle. slackBytes is
 // the cost that has started in this turn, which does not end the turn.
-func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64) (obstacle uint32) {
+func (c *Controller) startQueuedRequest(request *QueuedRequest, laneNumber uint32, slackBytes int64) (obstacle uint32) {
 	connection := request.Connection
 	request.Ticket = connection.makeTicket(&request.Request)
 	request.Ticket.keyHash = c.hashKey(request.Key)
-	switch {
-	case !request.IsDeferred:
+	if !request.IsDeferred {
 		obstacle = connection.findObstacle(&request.Ticket, slackBytes)
 		if obstacle != noLane && obstacle != memoryLane && c.hasCapacityByAge(connection.credential, request.ArrivalTime, slackBytes) &&
 			!connection.isFlooding(request.Ticket.keyHash) {
@@ -359,13 +365,7 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 			request.Ticket.isInAgeShare = connection.credential.waits.isOld(request.ArrivalTime)
 			connection.credential.waits.startedBytes += request.getQueuedBytes()
 		}
-	case c.isDeferredLimitReached(connection.credential, slackBytes),
-		// Beyond the share of the oldest requests, the backlog of a flood is shared like the flood.
-		c.queue.deferredShare.usesOrdinaryLimit && connection.findObstacle(&request.Ticket, 0) != noLane &&
-			(!c.hasAgeShare(connection.credential, slackBytes) || connection.isFlooding(request.Ticket.keyHash)),
-		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
-		obstacle = deferredLane
-	default:
+	} else if obstacle = connection.findDeferredObstacle(&request.Ticket, laneNumber, slackBytes); obstacle == noLane {
 		// The oldest calls are those of the backlog, so the light connections keep their half.
 		request.Ticket.isInAgeShare = true
 		c.limiter.markBinding(priorityDeferred)
@@ -375,4 +375,26 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 		connection.chargeTicket(&request.Ticket)
 	}
 	return obstacle
+}
+
+// findDeferredObstacle is findObstacle for the first request of a deferred lane. Only an obstacle that lasts, and that is not one of
+// the whole connection, gives a lane of its own, because the rest of a backlog is served in the order of its age.
+func (c *Connection) findDeferredObstacle(ticket *Ticket, laneNumber uint32, slackBytes int64) uint32 {
+	controller, keyHash := c.controller, ticket.keyHash
+	switch {
+	case controller.isDeferredLimitReached(c.credential, slackBytes), !c.hasMemory(PoolInteractive, 0, int64(ticket.costBytes)):
+		return deferredLane
+	case !c.hasMemoryFor(ticket, &[PoolResponses + 1]int64{}):
+		return memoryLane
+	case laneNumber == deferredLane && keyHash != 0 && controller.queue.getLane(laneID{c, keyHash, true}) != nil:
+		return keyHash
+	case !controller.queue.deferredShare.usesOrdinaryLimit || c.findObstacle(ticket, 0) == noLane:
+		return noLane
+	case controller.isKeyFlooding(keyHash):
+		return keyHash
+	// Beyond the share of the oldest requests, the backlog of a flood is shared like the flood.
+	case !controller.hasAgeShare(c.credential, slackBytes) || c.isFlooding(keyHash):
+		return deferredLane
+	}
+	return noLane
 }

@@ -7,6 +7,13 @@ namespace {
 
 constexpr int kItemCounterBits = 48;
 
+std::uint32_t compute_book_slot(std::uint32_t commodity) { return compute_slot(std::uint64_t{1} << 63 | commodity); }
+
+std::size_t find_group(const v1::Request& request, std::uint32_t slot) {
+  const std::uint32_t commodity = request.action().place_order().commodity() | request.action().amend_order().commodity();
+  return std::min(commodity == 0 ? slot : compute_book_slot(commodity), kSlotCount - 1) * kGroupCount / kSlotCount;
+}
+
 // Returns kSlotCount, which no shard has, for a request that is never routed.
 std::uint32_t find_slot(const v1::Request& request) {
   switch (request.body_case()) {
@@ -14,7 +21,7 @@ std::uint32_t find_slot(const v1::Request& request) {
       return compute_slot(request.action().actor());
     case v1::Request::kRead:
       if (!request.read().accounts().empty()) return compute_slot(request.read().accounts(0).account());
-      return compute_slot(std::uint64_t{1} << 63 | request.read().book().commodity());
+      return compute_book_slot(request.read().book().commodity());
     case v1::Request::kListOrders:
       return compute_slot(request.list_orders().account());
     case v1::Request::kListHistory:
@@ -80,6 +87,7 @@ Call::Call(v1::Request& request, Duration default_timeout)
     : kind(get_call_kind(request)),
       is_renewal(request.has_renew_session()),
       slot(find_slot(request)),
+      group(find_group(request, slot)),
       submit_time(Clock::now()),
       deadline(submit_time + (request.timeout_ms() == 0 ? default_timeout : std::chrono::milliseconds(request.timeout_ms()))) {
   if (request.has_action() || request.has_open_session()) {

@@ -13,6 +13,8 @@ struct Leader;
 
 constexpr int kSlotBits = 14;
 constexpr std::uint32_t kSlotCount = 1 << kSlotBits;
+// A retry group is 1/kGroupCount of the slots.
+constexpr std::size_t kGroupCount = 256;
 
 inline std::uint32_t compute_slot(std::uint64_t key) {
   return static_cast<std::uint32_t>(key * 0x9E3779B97F4A7C15 >> (64 - kSlotBits));
@@ -66,6 +68,8 @@ struct Call {
   bool has_caller_id = false;
   // The slot of the shard that serves the call first.
   std::uint32_t slot = 0;
+  // The retry group of slot or, for an order, of its book.
+  std::size_t group = 0;
   Time submit_time, deadline;
 
   std::uint64_t tag = 0;

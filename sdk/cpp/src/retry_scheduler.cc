@@ -42,7 +42,7 @@ RetryScheduler::RetryScheduler(CallTable& table, const Options& options)
     : table_(table), policy_(options.retry), budget_(options.max_pending_count), backlog_budget_(options.max_pending_count) {}
 
 void RetryScheduler::Queue::add_entry(const Call& call, Time time) {
-  groups[get_group(call)].push({time, call.tag, call.result.attempt_count});
+  groups[call.group].push({time, call.tag, call.result.attempt_count});
   entry_count++;
 }
 
@@ -54,7 +54,7 @@ void RetryScheduler::Queue::remove_first_entry(std::size_t group) {
 Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) {
   Duration backoff = compute_backoff(policy_.min_backoff, policy_.max_backoff, call.result.attempt_count);
   if (call.kind == CallKind::kSession) backoff = std::min(backoff, kMaxSessionBackoff);
-  if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[get_group(call)] = true;
+  if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[call.group] = true;
   const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
   call.state = CallState::kAwaitingRetry;
   if (!add_to_backlog(call, now, retry_time, retry_after)) {
@@ -83,7 +83,7 @@ bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time, Durat
 }
 
 void RetryScheduler::add_answer(const Call& call) {
-  is_failing_[get_group(call)] = false;
+  is_failing_[call.group] = false;
   for (RetryBudget* budget : {&budget_, &backlog_budget_}) budget->add_answer(call.result.attempt_count > 1 || call.is_deferred);
 }
 
@@ -105,15 +105,23 @@ Time RetryScheduler::queue_limited_retries(Time now) {
     backlog_.remove_first_entry(group);
     if (const Call* call = find_waiting_call(first)) backlog_by_age_.add_entry(*call, call->submit_time);
   }
-  // A braced list is evaluated in order.
-  return std::min({queue_retries(budgeted_retries_, now, &budget_), queue_retries(backlog_by_age_, now, &backlog_budget_),
-                   queue_retries(backlog_, now, &backlog_budget_)});
+  const Time budgeted_time = queue_retries(budgeted_retries_, now, &budget_);
+  Time backlog_time;
+  // A saturated book or account gets more than half of the window only if no other group has a due call.
+  for (const std::size_t group_limit : {get_backlog_window() / 2, kNoGroupLimit}) {
+    backlog_time = queue_retries(backlog_by_age_, now, &backlog_budget_, group_limit);
+    backlog_time = std::min(backlog_time, queue_retries(backlog_, now, &backlog_budget_, group_limit));
+  }
+  return std::min(budgeted_time, backlog_time);
 }
 
-std::pair<std::size_t, RetryScheduler::Entry> RetryScheduler::find_next_entry(const Queue& retries, Time now) const {
+std::size_t RetryScheduler::get_backlog_window() const { return kMinBacklogWindow + backlog_peak_count_ / kBacklogWindowDivisor; }
+
+std::pair<std::size_t, RetryScheduler::Entry> RetryScheduler::find_next_entry(const Queue& retries, Time now,
+                                                                              std::size_t group_limit) const {
   const auto next = std::ranges::min_element(retries.groups, {}, [&](const auto& group) {
     const Time time = group.second.top().time;
-    return std::pair(time > now || is_failing_[group.first], time);
+    return std::tuple(table_.get_deferred_count(group.first) >= group_limit, time > now || is_failing_[group.first], time);
   });
   return {next->first, next->second.top()};
 }
@@ -123,11 +131,12 @@ Call* RetryScheduler::find_waiting_call(const Entry& entry) {
   return call && call->state == CallState::kAwaitingRetry && call->result.attempt_count == entry.attempt_count ? call : nullptr;
 }
 
-Time RetryScheduler::queue_retries(Queue& retries, Time now, RetryBudget* budget) {
+Time RetryScheduler::queue_retries(Queue& retries, Time now, RetryBudget* budget, std::size_t group_limit) {
   const bool is_backlog = budget == &backlog_budget_;
-  const std::size_t window = kMinBacklogWindow + backlog_peak_count_ / kBacklogWindowDivisor;
+  const std::size_t window = get_backlog_window();
   while (retries.entry_count > 0) {
-    const auto [group, first] = find_next_entry(retries, now);
+    const auto [group, first] = find_next_entry(retries, now, group_limit);
+    if (table_.get_deferred_count(group) >= group_limit) break;
     if (Call* call = find_waiting_call(first)) {
       if (now < first.time) return first.time;
       if ((is_backlog && table_.get_deferred_count() >= window) || (budget && !budget->take_token(now)))

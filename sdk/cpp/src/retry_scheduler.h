@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <cstdint>
 #include <map>
 #include <queue>
 #include <vector>
@@ -52,7 +53,7 @@ class RetryScheduler {
     bool operator>(const Entry& other) const { return time != other.time ? time > other.time : tag > other.tag; }
   };
   using Heap = std::priority_queue<Entry, std::vector<Entry>, std::greater<>>;
-  // Has a heap for each group with an entry. A group is 1/kGroupCount of the slots.
+  // Has a heap for each group with an entry.
   struct Queue {
     void add_entry(const Call& call, Time time);
     void remove_first_entry(std::size_t group);
@@ -60,18 +61,19 @@ class RetryScheduler {
     std::map<std::size_t, Heap> groups;
     std::size_t entry_count = 0;
   };
-  static constexpr std::size_t kGroupCount = 256;
+  static constexpr std::size_t kNoGroupLimit = SIZE_MAX;
 
-  static std::size_t get_group(const Call& call) { return std::min(call.slot, kSlotCount - 1) * kGroupCount / kSlotCount; }
+  std::size_t get_backlog_window() const;
   std::size_t get_backlog_size() const { return backlog_.entry_count + backlog_by_age_.entry_count; }
   bool is_backlog_empty() const { return get_backlog_size() + table_.get_deferred_count() == 0; }
   bool should_hold(const Call& call, Time now, Duration retry_after) const;
-  // Returns the group whose first entry is next, and that entry. retries is not empty.
-  std::pair<std::size_t, Entry> find_next_entry(const Queue& retries, Time now) const;
+  // Returns the group whose first entry is next, and that entry. retries is not empty. A group that has group_limit
+  // deferred calls in flight comes last.
+  std::pair<std::size_t, Entry> find_next_entry(const Queue& retries, Time now, std::size_t group_limit = kNoGroupLimit) const;
   // Returns null if entry is obsolete.
   Call* find_waiting_call(const Entry& entry);
   Time queue_limited_retries(Time now);
-  Time queue_retries(Queue& retries, Time now, RetryBudget* budget);
+  Time queue_retries(Queue& retries, Time now, RetryBudget* budget, std::size_t group_limit = kNoGroupLimit);
 
   CallTable& table_;
   RetryPolicy policy_;

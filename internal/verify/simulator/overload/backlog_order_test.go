@@ -63,3 +63,19 @@ func TestBacklogIsOlderThanTheQueueOfNewCalls(t *testing.T) {
 	s.Schedule(outageDuration+replayDuration, func() { s.Cluster.Capacity = 1.25 * rate })
 	expectAtMost(t, "the longest wait", runOutageWithDrain(s, outageDuration, 27*time.Second, groups...), 2*(outageDuration+replayDuration))
 }
+
+// Two thirds of each client's calls are for one book, which serves four fifths of them.
+func TestBacklogOfASaturatedKeyDelaysNoOtherKey(t *testing.T) {
+	t.Parallel()
+	const hotKey, outageDuration = 34, 3 * time.Second
+	s := NewSimulation(26, 2*normalRate, loopbackLatency)
+	s.Cluster.HotKey, s.Cluster.HotKeyCapacity = hotKey, normalRate*0.8*2/3
+	players := addPlayers(s, normalRate)
+	players.Timeout = time.Minute
+	for key := range uint64(5000) {
+		players.Keys = append(players.Keys, hotKey, hotKey, hotKey+1+key)
+	}
+	s.RunFor(time.Second)
+	runOutage(s, outageDuration, players)
+	expectAtMost(t, "the longest wait of another key", players.Results.OtherKeyLatencies.GetPercentile(100), 2*outageDuration)
+}

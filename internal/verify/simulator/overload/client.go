@@ -54,6 +54,8 @@ type Results struct {
 	ExpiredCount int
 	// Latencies has an element for each call that succeeded.
 	Latencies Latencies
+	// OtherKeyLatencies has those of them whose key is not Cluster.HotKey.
+	OtherKeyLatencies Latencies
 	// FirstAttemptLatencies and QueueDelays have one for each that did so at its first attempt.
 	FirstAttemptLatencies, QueueDelays Latencies
 }
@@ -153,11 +155,14 @@ func (c *client) receiveResponse(answered *call, code meridianv1.Code) {
 	now, results := c.simulation.Now(), &c.group.Results
 	if code == meridianv1.Code_CODE_OK {
 		results.Latencies = append(results.Latencies, now-answered.submitTime)
+		if answered.Key != c.simulation.Cluster.HotKey {
+			results.OtherKeyLatencies = append(results.OtherKeyLatencies, now-answered.submitTime)
+		}
 		if answered.attemptCount == 1 {
 			results.FirstAttemptLatencies = append(results.FirstAttemptLatencies, now-answered.submitTime)
 			results.QueueDelays = append(results.QueueDelays, answered.queueDelay)
 		}
-		c.retries.AddAnswer(0, answered.attemptCount > 1)
+		c.retries.AddAnswer(c.getRetryGroup(answered), answered.attemptCount > 1)
 		c.completeCall(answered)
 		return
 	}
@@ -173,9 +178,17 @@ func (c *client) receiveResponse(answered *call, code meridianv1.Code) {
 	c.retries.EndAttempt(&answered.backlog)
 	c.waitingCalls[answered.tag] = answered
 	c.retries.ScheduleRetry(retry.Call{
-		Tag: answered.tag, AttemptCount: answered.attemptCount, LastCode: code, IsSession: answered.Class == routing.ClassSession,
+		Tag: answered.tag, Group: c.getRetryGroup(answered), AttemptCount: answered.attemptCount, LastCode: code, IsSession: answered.Class == routing.ClassSession,
 		SubmitTime: answered.submitTime, Deadline: answered.deadline, Backlog: &answered.backlog,
 	}, now, retryAfter)
+}
+
+// getRetryGroup puts Cluster.HotKey in a part of a shard of its own.
+func (c *client) getRetryGroup(grouped *call) uint8 {
+	if grouped.Key == c.simulation.Cluster.HotKey {
+		return 1
+	}
+	return 0
 }
 
 func (c *client) completeCall(ended *call) {

@@ -25,6 +25,8 @@ namespace Meridian.Internal
 
         public int DeferredCount { get; private set; }
 
+        public int[] GroupDeferredCounts { get; } = new int[Call.GroupCount];
+
         public bool HasQueuedCalls => _renewals.Count + _queue.Count > 0;
 
         /// <summary>Returns a copy, in the order of submission.</summary>
@@ -47,15 +49,22 @@ namespace Meridian.Internal
         public void QueueCall(Call call, bool isDeferred = false)
         {
             EndAttempt(call, CallState.Queued);
-            if (isDeferred) (call.IsDeferred, DeferredCount) = (true, DeferredCount + 1);
+            call.IsDeferred = isDeferred;
+            if (isDeferred) CountDeferredCall(call, 1);
             (call.IsRenewal ? _renewals : _queue).Enqueue(call);
         }
 
         /// <summary>Takes any call whose attempt has been answered or abandoned.</summary>
         public void EndAttempt(Call call, CallState nextState)
         {
-            if (call.IsDeferred) DeferredCount--;
+            if (call.IsDeferred) CountDeferredCall(call, -1);
             (call.IsDeferred, call.Connection, call.State) = (false, null, nextState);
+        }
+
+        private void CountDeferredCall(Call call, int change)
+        {
+            DeferredCount += change;
+            GroupDeferredCounts[call.Group] += change;
         }
 
         /// <summary>Keeps the queues from growing during an outage.</summary>

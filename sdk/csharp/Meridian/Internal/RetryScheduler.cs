@@ -63,6 +63,8 @@ namespace Meridian.Internal
 
         private int BacklogSize => _backlog.EntryCount + _backlogByAge.EntryCount;
 
+        private int BacklogWindow => MinBacklogWindow + _backlogPeakCount / BacklogWindowDivisor;
+
         private bool IsBacklogEmpty => BacklogSize + _table.DeferredCount == 0;
 
         /// <summary>Takes a call whose attempt got a 2xx code, and returns the time at which to call <see cref="QueueDueRetries"/>.</summary>
@@ -118,27 +120,32 @@ namespace Meridian.Internal
         {
             while (_backlog.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, _isFailing);
+                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, _isFailing, _table.GroupDeferredCounts, int.MaxValue);
                 if (now < time || _isFailing[group]) break;
                 _backlog.RemoveFirstEntry(group);
                 if (FindWaitingCall(tag, attemptCount) is { } call) _backlogByAge.AddEntry(call, call.SubmitTime);
             }
-            return Math.Min(QueueRetries(_budgetedRetries, now), Math.Min(QueueRetries(_backlogByAge, now), QueueRetries(_backlog, now)));
+            double budgetedTime = QueueRetries(_budgetedRetries, now);
+            // A saturated book or account gets more than half of the window only if no other group has a due call.
+            QueueRetries(_backlogByAge, now, BacklogWindow / 2);
+            QueueRetries(_backlog, now, BacklogWindow / 2);
+            return Math.Min(budgetedTime, Math.Min(QueueRetries(_backlogByAge, now), QueueRetries(_backlog, now)));
         }
 
         private Call? FindWaitingCall(ulong tag, int attemptCount) =>
             _table.FindCall(tag) is { State: CallState.AwaitingRetry } call && call.AttemptCount == attemptCount ? call : null;
 
-        private double QueueRetries(RetryQueue retries, double now)
+        private double QueueRetries(RetryQueue retries, double now, int groupLimit = int.MaxValue)
         {
             bool isBacklog = retries.Budget == _backlog.Budget;
             while (retries.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, _isFailing);
+                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, _isFailing, _table.GroupDeferredCounts, groupLimit);
+                if (_table.GroupDeferredCounts[group] >= groupLimit) break;
                 if (FindWaitingCall(tag, attemptCount) is { } call)
                 {
                     if (now < time) return time;
-                    bool isWindowFull = isBacklog && _table.DeferredCount >= MinBacklogWindow + _backlogPeakCount / BacklogWindowDivisor;
+                    bool isWindowFull = isBacklog && _table.DeferredCount >= BacklogWindow;
                     if (isWindowFull || retries.Budget?.TakeToken(now) == false) return now + TokenPollInterval;
                     _table.QueueCall(call, isDeferred: isBacklog);
                 }
@@ -167,13 +174,14 @@ namespace Meridian.Internal
                 if (entries.Add((time, call.Tag, call.AttemptCount))) EntryCount++;
             }
 
-            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, bool[] isFailing)
+            /// <summary>A group that has <paramref name="groupLimit"/> deferred calls in flight comes last.</summary>
+            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, bool[] isFailing, int[] deferredCounts, int groupLimit)
             {
-                (bool IsSecondary, double Time, int Group) next = (true, Clock.Never, 0);
+                (bool IsAtLimit, bool IsSecondary, double Time, int Group) next = (true, true, Clock.Never, 0);
                 foreach (var group in _groups)
                 {
                     double time = group.Value.Min.Time;
-                    (bool, double, int) candidate = (time > now || isFailing[group.Key], time, group.Key);
+                    (bool, bool, double, int) candidate = (deferredCounts[group.Key] >= groupLimit, time > now || isFailing[group.Key], time, group.Key);
                     if (candidate.CompareTo(next) < 0) next = candidate;
                 }
                 return (next.Group, _groups[next.Group].Min);

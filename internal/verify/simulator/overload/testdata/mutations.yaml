@@ -227,8 +227,8 @@
 - name: whole-quantum
   test: TestConnectionsTakeTurnsOfOneQuantum
   file: internal/server/admission/queue.go
-  original: "c.startQueuedRequest(first, startedBytes)"
-  mutated: "c.startQueuedRequest(first, 0)"
+  original: "c.startQueuedRequest(first, served.number, startedBytes)"
+  mutated: "c.startQueuedRequest(first, served.number, 0)"
 - name: arrival-order
   test: TestNewRequestDoesNotOvertakeQueuedOnes
   file: internal/server/admission/queue.go
@@ -237,7 +237,7 @@
 - name: change-of-lane
   test: TestRequestForSaturatedKeyLeavesTheLaneOfItsConnection
   file: internal/server/admission/queue.go
-  original: "if obstacle == served.number || obstacle == connectionLane {"
+  original: "if obstacle == served.number || obstacle == connectionLane || obstacle == deferredLane {"
   mutated: "if obstacle != noLane {"
 - name: keys-of-books
   test: TestQueuedOrderOfIdleBookDoesNotWaitForSaturatedBook
@@ -322,8 +322,8 @@
 - name: deferred-requests-are-shared
   test: TestFloodOfSeveralConnectionsDelaysNoLightOne
   file: internal/server/admission/queue.go
-  original: "connection.findObstacle(&request.Ticket, 0) != noLane"
-  mutated: "false"
+  original: "c.findObstacle(ticket, 0) == noLane"
+  mutated: "true"
 - name: deferred-requests-count-as-old
   test: TestFloodOfSeveralConnectionsDelaysNoLightOne
   file: internal/server/admission/queue.go
@@ -347,8 +347,23 @@
 - name: deferred-requests-start-by-age
   test: TestBacklogIsOlderThanTheQueueOfNewCalls
   file: internal/server/admission/queue.go
-  original: "(!c.hasAgeShare(connection.credential, slackBytes) ||"
-  mutated: "(true ||"
+  original: "case !controller.hasAgeShare(c.credential, slackBytes) ||"
+  mutated: "case true ||"
+- name: deferred-key-lanes
+  test: TestBacklogOfASaturatedKeyDelaysNoOtherKey
+  file: internal/server/admission/queue.go
+  original: "case controller.isKeyFlooding(keyHash):"
+  mutated: "case false:"
+- name: half-of-the-backlog-window
+  test: TestBacklogOfASaturatedKeyDelaysNoOtherKey
+  file: internal/base/retry/backlog.go
+  original: "{b.getWindow() / 2, noGroupLimit}"
+  mutated: "{noGroupLimit}"
+- name: deferred-memory-lane
+  test: TestDeferredRequestDoesNotWaitBehindOneThatLacksResponseMemory
+  file: internal/server/admission/queue.go
+  original: "\t\treturn memoryLane\n\tcase laneNumber"
+  mutated: "\t\treturn deferredLane\n\tcase laneNumber"
 - name: sustained-rate-falls-in-saturation
   test: TestLimitFollowsALowerCapacity
   file: internal/server/admission/limit.go
