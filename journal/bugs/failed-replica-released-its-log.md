@@ -35,3 +35,16 @@ The restarts release no further entry.
 **Fix.** Under such a leader the limit is 16 GiB, the most that the replica can have kept as a leader. A limit in every case was rejected: without a working machine, the logs may be the only copy of the entries.
 
 **Tests.** `TestFailedReplicaLimitsTheLogThatItKeepsForAMemberThatIsDown` fails without the fix. `TestFailedReplicasKeepTheOnlyCopyOfEntriesWhileAnotherGroupWrites` checks the exception.
+
+## A read error still let the log grow
+
+**Found by** a developer (a model), by reading. In simulated time, a follower with a read error kept all of 8 times the limit while the leader's export hung, and still did so on a full disk.
+
+**Cause.** After a read error the files may be intact, so the replica kept every entry after their checkpoint. The log is the node's, so this stops all its groups once the disk is full.
+
+**Fix.** Under an undamaged leader it keeps 16 GiB, and on a full disk nothing after a minute. It also keeps nothing for files that it has deleted to make space for a snapshot.
+Under a damaged leader it still keeps everything. No replica is undamaged then, or that one would lead, so these files may be the last intact ones, and a full disk only stops the node.
+
+**Cost.** If the leader's damage is found only after that release, the follower's files no longer help.
+
+**Test.** `TestReplicaWithAReadErrorLimitsItsLogOnlyUnderAnUndamagedLeader`. Two of its three cases fail without the fix, and the third guards the exception.

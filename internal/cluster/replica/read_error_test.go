@@ -107,3 +107,40 @@ func TestReadErrorOfAnExportHasTheLeaderRebuilt(t *testing.T) {
 	c.waitUntilRebuilt(leader)
 	c.waitUntilUndamaged()
 }
+
+// The leader's export hangs. Under a damaged leader, the files of the failed replica may be the last intact ones.
+func TestReplicaWithAReadErrorLimitsItsLogOnlyUnderAnUndamagedLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLeaderDamaged, isDiskFull bool
+		writtenLogCount             int64
+	}{"long log": {false, false, 8}, "full disk": {false, true, 2}, "damaged leader": {true, true, 8}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 3)
+			leader, failed := c.nodes[0], c.nodes[1]
+			if leader.StallQueues("snapshot-send", time.Hour); test.isLeaderDamaged {
+				leader.reportLatentDamage()
+				c.nodes[2].reportLatentDamage()
+			}
+			g := failed.host.groupsByID[testGroup]
+			failed.reportReadError()
+			if test.isLeaderDamaged {
+				failed.host.options.OpenMachine = func(GroupID, string, []byte, Group) (Machine, Checkpoint, error) {
+					return nil, Checkpoint{}, fmt.Errorf("read table: %w: %w", syscall.EIO, platform.ErrCorrupt)
+				}
+			}
+			checkpointIndex := g.checkpointIndex
+			c.writeLogBytes(testGroup, test.writtenLogCount*c.tuning.MaxLogBytes)
+			if test.isDiskFull {
+				if g.checkpointIndex != checkpointIndex {
+					t.Fatalf("checkpoint index %d before the disk is full, expected %d", g.checkpointIndex, checkpointIndex)
+				}
+				failed.isWaitingForSpace = true
+				c.RunFor(fullDiskRetentionTimeout + time.Second)
+			}
+			logBytes := failed.host.Status().LogBytes
+			if isReleased := logBytes < test.writtenLogCount*c.tuning.MaxLogBytes*5/8; isReleased == test.isLeaderDamaged || !failed.getStatus().IsDamaged {
+				t.Fatalf("status %+v with a log of %d bytes, expected a damaged replica that keeps its whole log only under a damaged leader", failed.getStatus(), logBytes)
+			}
+		})
+	}
+}

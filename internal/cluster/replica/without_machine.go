@@ -38,6 +38,8 @@ const (
 	initialStateTimeout = 30 * time.Second
 	// reopenInterval is the least time from a read error to the next open of the machine.
 	reopenInterval = 5 * time.Second
+	// fullDiskRetentionTimeout is how long after a read error a replica keeps its log on a full disk, while an undamaged leader sends no snapshot.
+	fullDiskRetentionTimeout = time.Minute
 )
 
 var errOpenBlocked = errors.New("the machine waits for disk space to open")
@@ -186,12 +188,24 @@ func (g *group) skipEntries(entries []*raftpb.Entry) {
 }
 
 // releaseSkippedEntries lets the log be truncated as after a checkpoint, if the leader's machine has the entries.
-// Otherwise the log and the damaged files may be all that is left of them. After a read error it releases nothing: the leader may have
-// damage that is not yet found, and the replica's files are useless without the entries.
+// Otherwise the log and the damaged files may be all that is left of them.
 func (g *group) releaseSkippedEntries() {
-	if g.hasLeaderWithMachine() && g.incoming == nil && !g.hasFailedOnReadError() {
+	if g.hasLeaderWithMachine() && g.incoming == nil && !g.keepsLogForOwnFiles() {
 		g.noteCheckpoint(newCheckpoint(g.dispatched, g.configuration))
 	}
+}
+
+// keepsLogForOwnFiles reports whether the replica still counts on its files after a read error. They are useless without the entries, and
+// the leader may have damage that is not yet found. But the log is that of the whole node, so under an undamaged leader it has a limit.
+func (g *group) keepsLogForOwnFiles() bool {
+	if !g.hasFailedOnReadError() || g.deletedDirectory == g.getDirectory() {
+		return false
+	}
+	h := g.host
+	lastSegment := h.log.Stats().LastSegment
+	keptBytes := int64(lastSegment-min(lastSegment, g.getSegmentAfter(g.checkpointIndex))) * h.tuning.SegmentBytes
+	lacksSpace := h.disk.isFull && h.now-g.phaseStartTime >= fullDiskRetentionTimeout
+	return !g.hasUndamagedLeader() || keptBytes <= 4*h.tuning.MaxLogBytes && !lacksSpace
 }
 
 // hasLeaderWithMachine reports whether another replica leads, and its machine has not failed.
