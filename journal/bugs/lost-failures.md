@@ -44,3 +44,24 @@ Only the acknowledgement of an expected exit remains. An injected stall of 0.6 s
 `TestRenewalsDoNotAbortLargeResponse` failed once under `-race` beside other stages. With six processes on each core, 32 of 576 cases failed, both at 1093685 and afterwards.
 A failover after 200 ms of silence was blamed at first. That was wrong: the test's failover timeout is an hour. The test assumed that 64 KiB of its response arrive before a renewal's timeout of 1.5 s,
 and the SDK also [closed a link whose transfer began during a dial](response-began-during-dial.md). That test and two conformance tests, whose 2 s included the start of .NET, [no longer depend on the machine's speed](sdk-tests-depended-on-speed.md).
+
+## Every way in which a replica can stop
+
+The panic above has been reproduced in both workloads, but the lost logs cannot confirm it. So a developer (a model) read every path on which a replica's work ends.
+
+| Path | Result |
+|---|---|
+| A panic on any queue, worker or Pebble goroutine | Ends the process with its stack. Nothing calls `runtime.Goexit`, and a queue ends only when it is closed |
+| The four `recover` calls of a node | One takes only a snapshot's read failure, and one turns an error of a merge's copy into a logged retry. Two take a panic only after a failure has been reported |
+| `Runtime.Fatal`, from the log, the store, the history or the host | `Run` returns the error, and the process prints it and exits |
+| Corruption, or damaged memory | Logs an error, and the replica is rebuilt |
+| An error of the history's writes | Fails the server, and also the next checkpoint |
+| An error of background work just as the open ends | **Was dropped** |
+| A machine that hangs or waits for ever | **Logged nothing.** Only the status showed a replica that was catching up |
+
+**The dropped error.** `shardserver.Open` read its first error, and only then marked itself open. An error between the two reached nobody, and the history wrote no more until the next checkpoint reported it.
+One mutex now covers both. The window was a few instructions at a replica's start, so it does not explain a follower that stopped after hours.
+With the old logic, `TestErrorAtTheEndOfAnOpenIsReportedOnce` failed in 5 of 5 runs, within 400 to 44,000 attempts.
+
+**The silent hang.** A replica now logs a warning when it has applied none of its committed entries for a minute, and a line when it goes on: `TestFollowerLogsThatItsMachineHangs`.
+It does not stop the node, because a full disk or an unreachable archive looks the same and ends by itself. No such hang is known. If the lost failure was one, its next occurrence leaves a line.

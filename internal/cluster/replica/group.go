@@ -28,7 +28,8 @@ type group struct {
 	writer     groupWriter
 	applyQueue platform.Queue
 	lifecycle
-	verification fileVerification
+	verification    fileVerification
+	machineProgress machineProgress
 	// applier is set while phase.hasMachine, and raft while phase.runsRaft.
 	applier   *applier
 	raft      *raft.RawNode
@@ -132,6 +133,7 @@ func (g *group) runMaintenance() {
 		return
 	}
 	g.freeReplacedSpace()
+	g.reportStalledMachine()
 	if g.phase.runsRaft() {
 		g.queryWitnesses()
 	}

@@ -177,27 +177,18 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	s.output = newOutputStage(&s.options, s.proposer)
 	s.replies.earlierBytes = &s.output.pendingReplyBytes
 	s.reads.parked = map[uint64]*parkedReads{}
-	var openFailure atomic.Pointer[error]
-	var opened atomic.Bool
-	fail := func(err error) {
-		if opened.Load() {
-			s.fail(err)
-		} else {
-			openFailure.CompareAndSwap(nil, &err)
-		}
-	}
+	failures := &openFailures{fail: s.fail}
 	defer func() {
-		if failure := openFailure.Load(); failure != nil {
+		if failure := failures.finishOpen(err == nil); failure != nil {
 			_ = recover() // A failed read panics after it has reported its error.
-			err = *failure
+			err = failure
 		}
 		if err != nil {
 			s.closeStorage(func() {})
 			err = fmt.Errorf("open shard %d in %s: %w", id, directory, s.classifyFailure(err))
 		}
-		opened.Store(true)
 	}()
-	if err := s.openStorage(genesis, fail); err != nil {
+	if err := s.openStorage(genesis, failures.reportError); err != nil {
 		return nil, replica.Checkpoint{}, err
 	}
 	if err := errors.Join(options.FS.RemoveAll(s.getBackupDirectory()), options.FS.RemoveAll(s.getSegmentCopyPath())); err != nil {
