@@ -30,4 +30,8 @@ It now keeps that learner, as a move does. A reduction also no longer waits for 
 
 **Tests.** `TestNoVoterSetDependsOnASite` runs real agents and replicas in simulated time through changes of the count, drains and restarts, and checks each leader's voter sets after every event. The old code failed 12 of 12 seeds, and the new one passes 80.
 `TestShardsArePlacedOnlyOnceTheTopologyGroupSurvivesEachSite` and `TestReductionChoosesItsReplicas` have the single cases. The simulator now fails any growth to an even voter set, and counts a cluster as healthy only with the present policy's count.
-It does not check the sites, since its faults kill nodes for good, after which two replicas may rightly share one.
+It did not check the sites at first, since its faults kill nodes for good, after which two replicas may rightly share one.
+
+**The simulator's checks.** It now checks each joint configuration. The new voter set must have exactly the size of a placement, unless it only removes a lost voter or completes the set that this leaves.
+It must not begin to depend on a site, if the nodes that were never drained or full allow a set that does not. Seeds with a dead node timeout of 1 s are exempt, since any node may then count as dead.
+1,000 `replica` seeds and 800 `ledger` seeds passed, the latter with 209 observed changes that the sites' check applied to. `shrink-the-voters-in-a-move` is caught by `replica` seed 64, and `allow-a-majority-in-one-site` by `ledger` seed 203.

@@ -35,6 +35,8 @@ func (f *faultInjector) stallQueue(n *node) {
 
 func (f *faultInjector) fillDisk(n *node) {
 	n.Disk().SetFull(true)
+	n.hasHadFullDisk = true
+	f.siteObserver.excludeNode(n.ID())
 	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SetFull(false) })
 }
 

@@ -56,6 +56,7 @@ func (l *ledgerSystem) drawMergeRequest(state topology.State) *meridianv1.Topolo
 // observeTopology is the OnTopologyChange of every node.
 func (l *ledgerSystem) observeTopology(changes *meridianv1.Topology) {
 	l.countPlacementChanges(changes)
+	l.observeSites(changes)
 	for _, retired := range changes.RetiredShards {
 		l.observer.groupIDs = slices.DeleteFunc(l.observer.groupIDs, func(id replica.GroupID) bool { return uint32(id) == retired.Id })
 	}

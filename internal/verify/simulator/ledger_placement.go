@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -45,6 +46,29 @@ func (l *ledgerSystem) drawLocation(name string) *meridianv1.NodeLocation {
 		location.Site = drawElement(l.random, siteNames...)
 	}
 	return location
+}
+
+// observeSites follows the records of the nodes. With a short dead node timeout, any node may count as dead, so none is usable.
+func (l *ledgerSystem) observeSites(changes *meridianv1.Topology) {
+	o := &l.siteObserver
+	if !l.placement.hasSites || l.topologyTuning.DeadNodeTimeout < time.Minute {
+		return
+	}
+	if o.sites == nil {
+		o.sites = map[platform.NodeID]string{}
+		for _, record := range l.initialTopologies[1].Nodes {
+			if id := platform.NodeID(record.Id); !l.getNode(id).hasHadFullDisk {
+				o.usableNodes = append(o.usableNodes, id)
+			}
+			o.sites[platform.NodeID(record.Id)] = record.Location.GetSite()
+		}
+	}
+	for _, record := range changes.Nodes {
+		id := platform.NodeID(record.Id)
+		if o.sites[id] = record.Location.GetSite(); record.State != meridianv1.NodeState_NODE_STATE_ACTIVE {
+			o.excludeNode(id)
+		}
+	}
 }
 
 // amplifyLoad scales the measured loads in the report of n, so that the planner moves and splits shards among the faults.

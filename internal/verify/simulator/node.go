@@ -39,6 +39,7 @@ type node struct {
 	// hasCorruptFile is true once a bit was flipped. The node may notice that at any later time.
 	hasCorruptFile bool
 	hasFailedSync  bool
+	hasHadFullDisk bool
 	// minClockOffset and maxClockOffset bound the errors that the node's clock has had.
 	minClockOffset, maxClockOffset time.Duration
 }

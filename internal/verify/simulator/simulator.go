@@ -106,6 +106,7 @@ type simulation struct {
 	nodes          []*node
 	system         system
 	observer       *logObserver
+	siteObserver   siteObserver
 	durability     *durability.Checker
 	outputs        *durability.OutputChecker
 

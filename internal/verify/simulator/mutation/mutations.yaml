@@ -529,7 +529,15 @@
   file: internal/cluster/placement/replicas.go
   original: "if slices.ContainsFunc(kept, func(r replica) bool { return !r.isReadyToStay() }) {"
   mutated: "if false {"
+- name: shrink-the-voters-in-a-move
+  expected_violation: "voters, expected"
+  target: replica
+  file: internal/cluster/replica/membership.go
+  original: "(len(next) != 2 && !isEvenGrowth || len(next) == nodeCount) && len(next) >= min(len(present), nodeCount) &&"
+  mutated: "!isEvenGrowth &&"
 - name: allow-a-majority-in-one-site
+  expected_violation: "makes it depend on one site"
+  target: ledger
   test: TestReplicasOfADeadSiteAreRebuiltAndReturnToIt
   file: internal/cluster/placement/sites.go
   original: "max(1, (len(sites)-1)/2)"
