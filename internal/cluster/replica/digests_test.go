@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 const correctValue = 100
@@ -152,4 +154,14 @@ func TestDisputeEndsWithTheDiskOfTheOtherReplica(t *testing.T) {
 	c.nodes[1].Disk().Wipe()
 	c.startNodes(c.nodes[1])
 	c.waitUntil("the dispute has ended", func() bool { return c.nodes[0].getStatus().DisputingReplicas == nil })
+}
+
+func TestLimitReplicaThatAloneHasItsBuildIsNotOutvoted(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.reportDigests(Digest{Value: 1, Build: 2}, Digest{Value: correctValue}, Digest{Value: correctValue})
+	var violation error
+	if !c.RunUntil(func() bool { return c.nodes[0].host.Status().DamagedStateCount > 0 }, time.Minute) {
+		violation = errors.New("the leader keeps its state for a minute, although both followers have another digest")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

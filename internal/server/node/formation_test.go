@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func hasNodeCount(count int) func(*meridianv1.ClusterStatus) bool {
@@ -86,6 +88,20 @@ func TestUnreachableImageDoesNotCreateTheSameClusterAgain(t *testing.T) {
 	}
 	c.waitForLog(first, "refused a node of a second cluster")
 	c.check(c.CheckProcesses())
+}
+
+func TestLimitCredentialsOfInitAcceptASecondCluster(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	realID := c.waitForStatus(c.Nodes()[1].ClientAddress, (*meridianv1.ClusterStatus).GetAvailable).FormationId
+	first := c.restartImageAlone()
+	c.waitForStatus(first.ClientAddress, hasNodeCount(1))
+	c.startNewNode("added1", first.ClientAddress)
+	c.startNewNode("added2", first.ClientAddress)
+	var violation error
+	if secondID := c.waitForStatus(first.ClientAddress, (*meridianv1.ClusterStatus).GetAvailable).FormationId; secondID != realID {
+		violation = fmt.Errorf("the operator's file of init, for the formation %s, has read the status of the available formation %s", realID, secondID)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestImageRefusesChangesAndKeepsNoJoinToken(t *testing.T) {
