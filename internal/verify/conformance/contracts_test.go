@@ -100,11 +100,14 @@ func (c *realCluster) testContracts(t *testing.T, tested sdk) {
 	}
 	compareSteps("a missing item", 1, 0)
 	c.checkCourierWithoutDeadline(t, d, escrow)
-	// An acceptance stores the terms again.
-	for _, deadline := range []string{"2031-01-01T00:00:00.123456789Z", "2031-01-01T00:00:00-05:30", "9999-01-01T00:00:00Z"} {
+	// An acceptance stores the terms again. Only the SDK of an earlier release could offer 998 goods.
+	for deadline, goodsCount := range map[string]int{"2031-01-01T00:00:00.123456789Z": 1, "2031-01-01T00:00:00-05:30": 998, "9999-01-01T00:00:00Z": 1} {
 		mint := client.NewLoot(escrow, makeStack(contractType, 1, `{"Kind":"courier","Terms":{"Issuer":7,"Deadline":"`+deadline+`","PackageType":4}}`))
 		inside := makeDestination(escrow.Account, mint.ReferToCreatedItem())
-		compareSteps(deadline, commit(mint.MintItem(makeStack(4, 1, ""), inside).MintItem(makeStack(1, 1, ""), inside), nil)[0], 3)
+		for range goodsCount {
+			mint.MintItem(makeStack(1, 1, ""), inside)
+		}
+		compareSteps(deadline, commit(mint.MintItem(makeStack(4, 1, ""), inside), nil)[0], 3)
 	}
 
 	issuer, taker := client.Party{Account: contractIssuer.Account}, client.Party{Account: contractTaker.Account}

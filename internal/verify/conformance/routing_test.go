@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -153,20 +154,15 @@ func TestCallsStayOnTheFirstConnectionWhereRoutingCannotHelp(t *testing.T) {
 		options       clientOptions
 		roundTrip     time.Duration
 		isUnreachable bool
-		leaderCount   int
 	}{
 		"short round trip":   {roundTrip: 50 * time.Microsecond},
 		"unreachable leader": {roundTrip: slowRoundTrip, isUnreachable: true},
-		"65 leaders":         {roundTrip: slowRoundTrip, leaderCount: 65},
 		"disabled":           {roundTrip: slowRoundTrip, options: clientOptions{DisableRouting: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInParallel(t, func(t *testing.T, tested sdk) {
 				c, callCount := startRoutedCluster(t, tested, test.options, test.roundTrip), 0
 				c.leader.refusesToken.Store(test.isUnreachable)
-				if test.leaderCount > 0 {
-					c.setLeaders(test.roundTrip, slices.Repeat([]*scriptedNode{c.leader}, test.leaderCount)...)
-				}
 				c.commitUntil(player, func(received *attempt) bool {
 					if callCount++; received.node != c.home {
 						t.Fatal("an action bypassed the first connection")
@@ -206,3 +202,18 @@ func TestRoutesAreRequestedAfter32CallsAndEmptyOnesEndTheRouting(t *testing.T) {
 }
 
 func isGetRoutes(request *meridianv1.Request) bool { return request.GetGetRoutes() != nil }
+
+func TestClientDialsLeadersOnlyIfThereAreAtMost64(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c, leaders := startRoutedCluster(t, tested, clientOptions{}, slowRoundTrip), startPausedNodes(t, 1, math.MaxInt)
+		leader := &scriptedNode{address: leaders.addresses[0]}
+		c.setLeaders(slowRoundTrip, slices.Repeat([]*scriptedNode{leader}, 65)...)
+		// The second request follows the first by seconds.
+		c.commitUntil(player, func(*attempt) bool { return c.routeRequestCount.Load() >= 2 })
+		if count := leaders.dialTimes.countEvents(); count > 0 {
+			t.Fatalf("%d dials of 65 leaders, expected none", count)
+		}
+		c.setLeaders(slowRoundTrip, slices.Repeat([]*scriptedNode{leader}, 64)...)
+		c.commitUntil(player, func(*attempt) bool { return leaders.dialTimes.countEvents() > 0 })
+	})
+}
