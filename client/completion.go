@@ -114,7 +114,7 @@ type peekedResponse struct {
 func (c *Client) peekAndPrefetch(encoded []byte) (peekedResponse, error) {
 	tag, failure, err := peekResponse(encoded)
 	if err == nil && tag == 0 {
-		err = &Error{Detail: failure}
+		err = &Error{Outcome: OutcomeRejected, Detail: failure}
 	}
 	c.table.prefetchCall(tag)
 	return peekedResponse{tag, failure, encoded}, err

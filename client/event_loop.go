@@ -98,7 +98,7 @@ func (l *loopLink) Prefetch() { cpucache.Prefetch(l.client) }
 func (l *loopLink) HandleFrame(batch []byte) {
 	var err error
 	if l.eventLoop.completions, err = l.client.handleBatch(l.link, batch, l.eventLoop.completions); err != nil {
-		l.client.dropLink(l.link)
+		l.client.dropLink(l.link, err)
 	}
 }
 
@@ -120,6 +120,6 @@ func (l *loopLink) HandleWritable() {
 	}
 }
 
-func (l *loopLink) HandleReadError(error) { l.client.dropLink(l.link) }
+func (l *loopLink) HandleReadError(err error) { l.client.dropLink(l.link, err) }
 
-func (l *loopLink) HandleClose() { l.client.dropLink(l.link) }
+func (l *loopLink) HandleClose() { l.client.dropLink(l.link, nil) }

@@ -36,6 +36,9 @@ type failoverState struct {
 	isProbing  bool
 	// hasConnected is set once a node has proved that the credentials' certificate authority is the cluster's.
 	hasConnected atomic.Bool
+	// refusal is the code 102 with which a node has ended a stream since the last new link, or nil. It replaces the error of a
+	// round of dials: after a rotation of the authority no node passes verification, so none refuses the token again.
+	refusal error
 	// connectError is why the latest round of dials failed, or nil.
 	connectError error
 	// linkChanged is closed and replaced when link or connectError changes.
@@ -133,10 +136,13 @@ func (c *Client) probeAddresses(ctx context.Context, home *link, addresses []str
 	}
 }
 
-// dropLink reconnects after a read or write error on failed, preferring the other nodes.
-func (c *Client) dropLink(failed *link) {
+// dropLink reconnects after a read or write error on failed, preferring the other nodes. cause may be nil.
+func (c *Client) dropLink(failed *link, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if cause = convertStatus(cause); GetCode(cause) == meridianv1.Code_CODE_UNAUTHENTICATED {
+		c.refusal = cause
+	}
 	if failed.leader != nil {
 		c.closeDirectLink(failed)
 	} else if c.link == failed {
@@ -162,6 +168,7 @@ func (c *Client) replaceLink(next *link) {
 		return
 	}
 	c.hasConnected.Store(true)
+	c.refusal = nil
 	c.router.invalidateRoutes()
 	c.resendCalls(now)
 	if c.table.pendingCount > 0 {
@@ -211,7 +218,7 @@ func (c *Client) startDialRound() (ctx context.Context) {
 func (c *Client) runConnector(ctx context.Context, addresses []string, stagger time.Duration) {
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		dialed, err := c.dialAnyAddress(ctx, addresses, stagger)
-		if ctx = c.finishDialRound(dialed, err); ctx == nil {
+		if ctx, err = c.finishDialRound(dialed, err); ctx == nil {
 			return
 		}
 		if c.isCredentialError(err) {
@@ -227,8 +234,8 @@ func (c *Client) runConnector(ctx context.Context, addresses []string, stagger t
 	}
 }
 
-// finishDialRound returns the context of the next round, or nil if none is needed.
-func (c *Client) finishDialRound(dialed *link, err error) context.Context {
+// finishDialRound returns the context of the next round, or nil if none is needed, and the error to report.
+func (c *Client) finishDialRound(dialed *link, err error) (context.Context, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancelDial()
@@ -238,16 +245,16 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 	}
 	switch {
 	case err != nil && c.link == nil && !c.isClosed:
-		c.setConnectError(err)
+		c.setConnectError(cmp.Or(c.refusal, err))
 		c.recordOutage(c.getElapsedTime())
-		return c.startDialRound()
+		return c.startDialRound(), c.connectError
 	case err != nil:
 	case c.isClosed || c.link != nil && c.suspicion == suspicionNone:
 		dialed.cancel()
 	default:
 		c.replaceLink(dialed)
 	}
-	return nil
+	return nil, nil
 }
 
 // dialAnyAddress tries addresses in order, overlapping slow dials, and returns the first link. Its error

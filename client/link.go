@@ -211,8 +211,8 @@ func (c *Client) runLink(target *link) {
 		if target.lifetime.Err() != nil {
 			return
 		}
-		if c.writeBatch(target) != nil {
-			c.dropLink(target)
+		if err := c.writeBatch(target); err != nil {
+			c.dropLink(target, err)
 			return
 		}
 	}
@@ -307,7 +307,7 @@ func (c *Client) runReader(source *link) {
 			completions, err = c.handleBatch(source, batch, completions)
 		}
 		if err != nil {
-			c.dropLink(source)
+			c.dropLink(source, err)
 			return
 		}
 	}

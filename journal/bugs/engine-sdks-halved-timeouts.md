@@ -10,6 +10,6 @@
 
 **Cost.** They leave a partitioned node 0.6 s later.
 
-**Tests.** The conformance tests `TestNodeMayReportUnreachableShardsForSixTimeouts` and `TestFailoverTimeoutIsSixteenTimesAsLongAfterAnOutage` failed for C++ and C#. The other values have no test.
+**Tests.** The conformance tests `TestNodeMayReportUnreachableShardsForSixTimeouts` and `TestFailoverTimeoutIsSixteenTimesAsLongAfterAnOutage` failed for C++ and C#. [The table of durations](../design/sdk-conformance.md) now checks the others too, except the limit of 32.
 
 `TestSlowOrOverloadedShardCausesNoFailover` still waited for only three timeouts, so an SDK that took code 201 for an unreachable shard passed it, as an independent tester (a model) showed. It now waits for 21 pings, which is over six.

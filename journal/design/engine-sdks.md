@@ -68,7 +68,7 @@ One test was wrong at first. Its second node advised the first, so on two cores 
 ## Contracts
 
 A contract's terms are stored in the ledger as the Go SDK's JSON, so a new format would have split the games that mix SDKs. Both SDKs write those bytes, and read what Go writes: any UTC offset, nanoseconds
-and years up to 9999. C++ saturates times beyond 2262, as a precondition does. C# keeps 100 ns, so a courier contract that it accepts can lose up to 99 ns of its deadline.
+and years up to 9999. Both at first [changed some of those times](../bugs/contract-times-were-rounded.md).
 Without exceptions, C++'s JSON library aborts on a field of the wrong type, so the decoder checks each type first. The suite stores malformed terms to check that.
 
 The suite does not run each contract through each SDK. It requires every step to equal the Go SDK's, whose steps are tested on a cluster, and requires the same builders to fail.

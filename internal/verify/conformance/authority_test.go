@@ -8,6 +8,8 @@ import (
 	"encoding/pem"
 	"strings"
 	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // copyWithNewKey returns an authority that differs from certificatePEM only in its key, and in its key ID unless keepsKeyID is set.
@@ -44,6 +46,38 @@ func TestBothAuthoritiesOfARotationAreTrusted(t *testing.T) {
 		for _, certificates := range []string{present + next, next + present} {
 			c.credentials.CACertificate = certificates
 			c.connectDriver(tested, clientOptions{})
+		}
+	})
+}
+
+// After a rotation, no dial passes verification, so no node refuses the token again. The second node is down.
+func TestRefusalThatEndsAStreamIsReportedIfNoDialSucceeds(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const codeUnauthenticated = meridianv1.Code_CODE_UNAUTHENTICATED
+		c := startScriptedCluster(t, 2)
+		c.nodes[1].isDown.Store(true)
+		d, node := c.connectDriver(tested, clientOptions{RequestTimeoutMs: longTimeoutMs}), c.nodes[0]
+		refusal := &meridianv1.Response{Error: &meridianv1.Error{Code: codeUnauthenticated, Message: "the key was retired"}}
+		call, first := d.submitRequest(newGrant(player)), c.receiveAttempt()
+
+		// A connection that succeeds refutes the refusal, so a later outage is no refusal.
+		sendResponse(first.stream, refusal)
+		c.receiveRetry(first, node)
+		node.isDown.Store(true)
+		earlierCount := node.connectionCount.Load()
+		node.closeConnections()
+		waitUntil(t, "rounds of dials", func() bool { return node.connectionCount.Load() > earlierCount+1 })
+		node.isDown.Store(false)
+		retry := c.receiveRetry(first, node)
+
+		c.beginSession(d, message{TimeoutMs: 4000}).expectSuccess()
+		node.setAuthority(startScriptedCluster(t, 0).authority)
+		sendResponse(retry.stream, refusal)
+		if text := call.expectResult(unknown, codeUnauthenticated).Error.Message; !strings.Contains(text, refusal.Error.Message) {
+			t.Errorf("message %q, expected one with %q", text, refusal.Error.Message)
+		}
+		if code := meridianv1.Code(d.expectEvent("revoked").Code); code != codeUnauthenticated {
+			t.Errorf("the session ended with %v, expected %v", code, codeUnauthenticated)
 		}
 	})
 }

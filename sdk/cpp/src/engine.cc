@@ -175,6 +175,7 @@ void Engine::handle_frame(Connection& source, std::string_view payload) {
   handle_batch_fields(source, leader, batch, now);
   for (const v1::Response& response : batch->responses()) {
     if (response.tag() == 0) {
+      if (response.error().code() == v1::CODE_UNAUTHENTICATED) refusal_ = {response.error().message(), true};
       drop_connection(source);
       break;
     }
@@ -233,6 +234,7 @@ void Engine::handle_link_change() {
   if (router_.has_renewal_link()) router_.replace_renewal_link(nullptr);
   publish_connection_status();
   if (!home_.get_connection()) return;
+  refusal_ = {};
   const Time now = Clock::now();
   router_.invalidate_routes();
   resend_calls(now);
@@ -254,9 +256,9 @@ void Engine::resend_calls(Time now) {
 }
 
 void Engine::handle_dial_error(const ConnectionError& error) {
-  dial_error_ = error;
+  dial_error_ = refusal_.is_credential_error ? refusal_ : error;
   publish_connection_status();
-  if (error.is_credential_error) fail_calls(v1::CODE_UNAUTHENTICATED, error.message);
+  if (dial_error_.is_credential_error) fail_calls(v1::CODE_UNAUTHENTICATED, dial_error_.message);
 }
 
 void Engine::publish_connection_status() {

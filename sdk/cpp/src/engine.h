@@ -88,6 +88,9 @@ class Engine final : HomeLink::Listener {
   std::uint64_t upload_tag_ = 0;
   int upload_attempt_count_ = 0;
   ConnectionError dial_error_;
+  // The code 102 with which a node has ended a stream since the last new home link. It replaces the error of a round of dials:
+  // after a rotation of the authority no node passes verification, so none refuses the token again.
+  ConnectionError refusal_;
   // The io_handler of a call in ended_ has not run yet. The calls in deliverable_ are for the mailbox.
   CallList ended_, deliverable_;
   std::string batch_;

@@ -35,6 +35,9 @@ namespace Meridian.Internal
         // Carries the renewals while a large transfer occupies the home link.
         private Connection? _renewalLink;
         private ConnectionException? _dialError;
+        // The code 102 with which a node has ended a stream since the last new home link. It replaces the error of a round of dials: after
+        // a rotation of the authority no node passes verification, so none refuses the token again.
+        private ConnectionException? _refusal;
 
         public Engine(EventLoop loop, Credentials credentials, ClientOptions options, Mailbox mailbox)
         {
@@ -148,6 +151,7 @@ namespace Meridian.Internal
             {
                 if (response.Tag == 0)
                 {
+                    if (response.Error?.Code == V1.Code.Unauthenticated) _refusal = new ConnectionException(response.Error.Message, true);
                     DropConnection(source);
                     return;
                 }
@@ -176,6 +180,7 @@ namespace Meridian.Internal
             _mailbox.SetConnectionStatus(Home.Connection?.Address, _dialError = null);
             if (former != null) _formerConnections.Add(former, now + FormerConnectionFactor * FailoverTimeout);
             if (Home.Connection == null) return;
+            _refusal = null;
             // The old subscriptions go first, or the first batch would repeat them with older timestamps.
             foreach (SessionKeeper session in Sessions) session.CancelSubscribe();
             foreach (Call call in _table.ListCalls())
@@ -192,7 +197,7 @@ namespace Meridian.Internal
 
         public void HandleDialError(ConnectionException error)
         {
-            _mailbox.SetConnectionStatus(null, _dialError = error);
+            _mailbox.SetConnectionStatus(null, _dialError = error = _refusal ?? error);
             if (error.IsCredentialError) FailCalls(V1.Code.Unauthenticated, error.Message, _ => true);
         }
 

@@ -1,0 +1,104 @@
+# Three SDKs with one behaviour
+
+## Problem
+
+The C++ and C# SDKs were ported without several fixes of the Go SDK, and with other constants. The conformance suite did not notice: those fixes had tests only in the Go package, and no test fixed a duration.
+
+## Durations
+
+| Option | Why not, or why |
+|---|---|
+| One core for all languages | A rewrite, and a native library in each Unity project |
+| Generate the constants of each SDK from one file | It would not show how a constant is used. One SDK had the right timeout with the wrong factor |
+| State them in the manual, and measure each SDK against that table (chosen) | `TestDurationsAreThoseOfTheManual` parses the table, and fails if a row has no check |
+
+A measurement must lie within 5% of its row, plus 40 ms above. A stall can push it out, so a check has up to 40 trials within two minutes, of which one must agree in all its samples.
+A value that is too long fails every trial. One that is slightly too short could pass on a busy machine, so the earlier tests of lower bounds stay. Short delays are measured after several doublings.
+Seven other new cases have trials too, where a stall of the scripted node makes a failover correct. The others order their events: a node refuses connections or withholds an answer until the test has seen the previous step.
+
+## Earlier bugs
+
+Each cell names the SDKs that failed the case, in one run of the present suite against the drivers that were built from that commit. C# failed alike on .NET and Mono. A dash is no failure: the fix is older than that commit.
+Durations are in quotation marks, and `Test` is left out of the names.
+
+| Bug | Conformance case | 57a4dd7e | b5ec0d01 |
+|---|---|---|---|
+| [Rejected after code 100](../bugs/sdk-false-rejection.md), [on a retry](../bugs/sdk-retry-rejected-by-another-node.md) | `OutcomeIsRejectedOnlyIfNoCopyCanCommit`, `RefusalByAnotherNodeLeavesTheOutcomeUnknown` | All | - |
+| [Rejected after an instance's closure](../bugs/sdk-false-rejection.md), [a shared ID](../bugs/resolve-of-a-shared-id.md) | `ResolveNamesTheSessionAndAnInstancesClosureRejectsOnlyThen` | - | - |
+| [A future epoch](../bugs/sdk-future-epoch.md) | `LeaseThatMayStillBeGrantedIsNeitherRejectedNorLost` | - | - |
+| [Rejected for an open session](../bugs/sdk-open-session-rejected.md) | `OpenWhoseSessionHasEndedIsUnknown` | - | - |
+| [The same with notifications](../bugs/subscribed-open-rejected.md) | `FailureBeforeTheSubscriptionLeavesTheOpenUnknown`, `RefusedRenewalBefore…` | All | - |
+| [A delayed open](../bugs/sdk-delayed-open-session.md) | `OpenThatTimesOutIsRepeatedUnderItsID`, `UnknownOpenIsRepeated…`, `PartialFenceResolves…` | - | - |
+| [A replaced request ID](../bugs/sdk-replaced-request-id.md) | `RequestIDOfTheCallerIsKeptWithAnotherBody` (new) | - | - |
+| [Pages hid a checkout](../bugs/listing-hid-checkout.md) | `PagesOfAListingHaveTheLeaseVersion` | C++, C# | - |
+| [An ignored filter](../bugs/credential-filter-was-ignored.md) | `HistoryPageThatIgnoresTheCredentialFilterIsRejected` | All | - |
+| [A dead connection](../bugs/sdk-dead-connection.md) | `SilentConnectionIsReplacedWhileTheOtherNodeIsDown` | C++, C# | - |
+| The same with a repeated address | `SilentConnectionIsReplacedIfItsAddressIsListedTwice` (new) | - | - |
+| [Short calls on a silent node](../bugs/short-calls-stayed-on-silent-node.md) | `CallsWithShortTimeoutsLeaveASilentNode` | All | - |
+| [A slow response looked silent](../bugs/sdk-silent-node.md) | `SlowLargeResponseCausesNoFailover`, `RefusalsOfANodeThatIgnoresPings…` (new) | - | - |
+| [The same within a TLS record](../bugs/engine-sdks-lacked-later-fixes.md) | `ProgressWithinATLSRecordCausesNoFailover` (new) | C++, C# | C++, C# |
+| [A slow upload](../bugs/slow-upload.md) | `ReportsOfASlowUploadCauseNoFailover` (new) | - | - |
+| [The silent node's other name](../bugs/failover-redialed-silent-node.md) | `FailoverSkipsTheAdvertisedAddressOfTheSilentNode` | All | - |
+| [A stale address](../bugs/stale-address-ends-session.md) | `CallOutlastsAStaleAddress` | - | - |
+| [A refusal after a rotation](../bugs/sdk-missed-refusal-after-rotation.md) | `RefusalThatEndsAStreamIsReportedIfNoDialSucceeds` (new) | All | All |
+| [Advice without another address](../bugs/sdk-advice-without-another-address.md) | `OutageIsSurvivedIfTheAdviceHasNoOtherAddress` (new) | Go | Go, C++ |
+| [An unreachable IP address](../bugs/host-name-with-unreachable-address.md), [the ninth](../bugs/ninth-address.md) | `UnreachableAddressesOfAHostNameDelayNoDialBeyondItsTimeout` (new) | C++, C# | C++, C# |
+| [A refusing or silent one](../bugs/host-name-with-refusing-address.md) | `HostNameLeadsToItsNextAddressAfterARefusalOrASilence` (new) | All | All |
+| [No TCP timeout](../bugs/engine-sdks-host-names.md) | "TCP timeout" (new) | C# | C# |
+| [Renewals aborted a response](../bugs/session-aborted-large-response.md) | `RenewalsBehindALargeResponseUseASecondConnection`, `NodeThatStallsWithinAResponseIsLeft` (new) | - | - |
+| [They aborted a request](../bugs/sdk-restarted-large-request.md) | `RenewalsDoNotRestartALargeRequest` (new) | Go | All |
+| [A response during the dial](../bugs/response-began-during-dial.md) | `RenewalsDoNotRestartAResponseThatBeginsDuringTheDial`, `ResponseThatBeginsDuringTheDialEndsTheFailover` (both new) | Go | - |
+| [A hidden revocation](../bugs/renewal-link-hid-revocation.md) | `RenewalLinkReportsTheRevocation` (new) | - | - |
+| [A slow link was never left](../bugs/client-stayed-on-slow-node.md) | `SmallPartialFrameDoesNotPreventNodeChange`, `SecondLargeResponse…` | C++, C# | - |
+| [Consecutive transfers](../bugs/consecutive-large-transfers.md) | `ConsecutiveLargeResponsesAreNotRestarted` and two more (new) | All | All |
+| [A move during a transfer](../bugs/engine-sdks-moved-during-large-transfer.md) | `LargeTransferPostponesAMoveUnlessTheNodeStops` | C++, C# | - |
+| [A transfer during a move](../bugs/sdk-restarted-large-request.md) | `FormerConnectionLastsWhileItsResponseArrives` (new) | Go | Go |
+| [Needless or useless dials after failed renewals](../bugs/engine-sdks-lacked-later-fixes.md) | `SuccessfulRenewalAbandons…`, `RenewalLinkLeavesANode…` (both new) | C++, C# | C++, C# |
+| [A late return to a better node](../bugs/engine-sdks-lacked-later-fixes.md) | "Return delay for an advised node" (new) | C++, C# | C++, C# |
+| [An early resubscription](../bugs/engine-sdks-lacked-later-fixes.md) | "Resubscription delay" (new) | C++ | C++ |
+| [Halved timeouts](../bugs/engine-sdks-halved-timeouts.md) | "Unreachable shards", "Silence after an outage", "Probe timeout", "Life of a former connection" (all new) | C++, C# | - |
+| [Timeouts stayed doubled](gray-failures.md) | "Silence after a stable period" (new) | - | - |
+| [Storms of handshakes](sessions.md) | `SlowOrOverloadedShardCausesNoFailover`, "Dial stagger in an outage" (new) | - | - |
+| [Two timeouts let no call finish](../bugs/sdk-timeouts.md), [the largest token](../bugs/large-scope-token-unusable.md) | "Attempt timeout", `LargestTimeoutsAndTokenAreUsable` (both new) | - | - |
+| [Starved retries](../bugs/sdk-retry-starvation.md) | `RetriesForAnUnavailableShardDoNotStarveTheOthers` | - | - |
+| [The order of a backlog](lasting-overload.md) | `OldCallIsDeferredAfterAnOverloadOnlyWithALongRetryAfter` (new) | All | - |
+| [Two stalls](engine-sdks.md#what-the-suite-found), [a closed subscription's batches](notifications.md) | `OldCallIsDeferredOnANewConnection`, `SubscriptionResumesAndDropsRepeats` | - | - |
+| Contracts: [step limits](../bugs/contract-step-limits.md), [offer size](../bugs/courier-offer-size.md), [scope](../bugs/courier-offer-scope.md), [item limit](../bugs/exchange-item-limit.md) | `ContractOffersAgreeWithThoseOfTheGoSDK` | - | - |
+| Contracts: [a repeated stack](../bugs/exchange-repeated-stack.md), [cargo](../bugs/exchange-takes-cargo.md), [no deadline](../bugs/courier-without-deadline.md), [rounded times](../bugs/contract-times-were-rounded.md), [998 goods](../bugs/courier-contract-of-earlier-release.md) (new, and added after this run) | `Cluster/healthy/contracts` | All | C++, C# |
+| [A job's read needed the catalog](../bugs/job-read-needed-the-catalog.md) | `ReadOfAJobNeedsOnlyItsEscrow` | - | - |
+
+The C# driver of 57a4dd7e does not pass the default deadline, so that run says nothing about its offer. Six durations failed for the Go driver of 57a4dd7e only because it closes its client when `connect` times out. With a longer timeout they passed.
+
+Each of the eleven new tests that no old SDK failed, and three of the durations, failed with a fault that was planted in the Go SDK. A first check of the limit of 64 leaders missed its fault, and was replaced.
+
+## Bugs that cannot be a conformance case
+
+| Bug | Why | Its test is in |
+|---|---|---|
+| The feed's: [timeouts](../bugs/feed-timeouts.md), [retries](../bugs/feed-retries-without-progress.md), [replaced nodes](../bugs/feed-after-node-replacement.md) and the others. Rule 13 | Only the Go SDK has a feed | Go |
+| gRPC's: [another cluster](../bugs/sdk-grpc-other-cluster.md), [a named codec](../bugs/named-codec-stream.md) | Only the Go SDK has that protocol | Go |
+| [`Flush` waited for the recorder](../bugs/contradictions-in-the-docs.md), [a loop with a backlog](many-instances.md) | Only it has a recorder and a shared event loop | Go |
+| [`Checkout` hid its ID](../bugs/sdk-delayed-open-session.md) | Only it has that blocking call. The others submit a request, whose result has the ID | Go |
+| [Handlers after `Close`](../bugs/sdk-handlers-after-close.md) | The others run handlers only where the game calls for them | Go |
+| [The trigger of the replaced ID](../bugs/sdk-replaced-request-id.md), [edited terms](../bugs/edited-contract-terms.md) | They need an object in the game's memory, and a driver gets only bytes | Go |
+| [A loop on code 105](../bugs/request-id-conflict-loop.md) | The fault was in the manual | Go, against real nodes |
+
+## What could be a case, and is not
+
+- [A lookup that hangs](../bugs/cpp-lookup-blocked-dials.md) and [unreachable IPv6 addresses](../bugs/host-name-with-unreachable-ipv6.md) need a DNS server or IPv6 addresses in a network namespace. The first has a test in C++, and the second in Go.
+- Of the manual's rules: the random phase of renewals, the retries that an answered call earns, the round trip of 0.3 ms beyond one value below it, the later attempts of a postponed move, the limits of 32 failover timeouts and of a minute's suspension, that a slow node keeps the timeouts long, and `MaxPendingBytes`.
+
+## The manual's rules
+
+| Rule | Files of the suite |
+|---|---|
+| 1 | `authority`, `failover`, `relocation` |
+| 2 | `calls`, `failover` |
+| 3, host names | `failover`, `failover_timeout`, `failure_detection`, `slow_link`, `host_name`, `duration_checks` |
+| Following the cluster, routing | `relocation`, `routing`, `duration_checks` |
+| 4, 5 | `calls`, `retries`, `duration_checks` |
+| 6, 7 | `calls`, `sessions`, `unknown_open`, `notifications`, `cluster` |
+| 8 | `sessions`, `large_transfer`, `renewal_link`, `duration_checks` |
+| 9 to 11 | `sessions`, `cluster_sessions` |
+| 12 | `calls`, `builders`, `contracts` |
+| Notifications | `notifications`, `cluster_sessions` |
