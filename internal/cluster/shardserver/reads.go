@@ -30,6 +30,7 @@ const readWindowCount = 24
 type readState struct {
 	parked     map[uint64]*parkedReads
 	kept       keptViews
+	cold       coldReads
 	spareCalls []routing.Call
 	command    command.Command
 	// window holds the commands of the reads that are served together.
@@ -67,6 +68,7 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 
 // serveConfirmedReads serves or parks calls, which it overwrites.
 func (s *Server) serveConfirmedReads(calls []routing.Call) {
+	s.resetReadLoadLimit()
 	for window := range slices.Chunk(calls, readWindowCount) {
 		s.serveReadWindow(window)
 	}
@@ -97,7 +99,7 @@ func (s *Server) serveReadWindow(calls []routing.Call) {
 	}
 	s.shard.Lookahead().PrefetchCommands(s.reads.window[:len(decoded)])
 	for index, call := range decoded {
-		if c := s.reads.window[index]; !s.tryDecodedRead(call, c) {
+		if c := s.reads.window[index]; !s.deferColdRead(call, c) && !s.tryDecodedRead(call, c) {
 			s.parkRead(c.Actor, call)
 		}
 	}
@@ -231,6 +233,7 @@ func (b *barrierSink) DeliverReply(account uint64, status routing.Status, payloa
 }
 
 func (s *Server) failParkedReads(now time.Duration, status routing.Status) {
+	s.failColdReads(now, status)
 	for _, account := range slices.Sorted(maps.Keys(s.reads.parked)) {
 		parked := s.reads.parked[account]
 		parked.calls = s.failExpiredCalls(parked.calls, now, status)

@@ -61,10 +61,10 @@ func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes 
 	v := &e.evaluator
 	e.decidedPlan, v.maxMovedBytes, v.remainingMoveBytes = nil, maxMovedBytes, maxMovedBytes
 	e.unloadLargePages()
-	loadedBytes := e.countLoadedBytes()
+	loadedBytes := e.CountLoadedBytes()
 	v.begin(c, plan)
 	err := v.checkGuards()
-	e.residency.loads.addCommand(c, len(plan.legs), e.countLoadedBytes()-loadedBytes)
+	e.residency.loads.addCommand(c, len(plan.legs), e.CountLoadedBytes()-loadedBytes)
 	if err == nil && e.rules != nil {
 		err = v.checkCatalog()
 	}

@@ -16,12 +16,12 @@ import (
 // state of a lease whose session is draining. It changes no replicated state, and must not be called
 // between an Evaluate and its Reserve or Commit.
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
-	loadedBytes := e.countLoadedBytes()
+	loadedBytes := e.CountLoadedBytes()
 	result.Accounts = result.Accounts[:0]
 	e.resetReadPages()
 	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
 	// A leader that only serves reads applies no log entry, after which it would trim.
-	if e.countLoadedBytes() != loadedBytes {
+	if e.CountLoadedBytes() != loadedBytes {
 		e.Trim()
 	}
 	return err == nil

@@ -204,7 +204,8 @@ func (e *Economy) TrimAfterLoads() {
 	}
 }
 
-func (e *Economy) countLoadedBytes() int64 {
+// CountLoadedBytes returns the cost of all reads of accounts and their pages.
+func (e *Economy) CountLoadedBytes() int64 {
 	return e.residency.loadedBytes + e.pages.CountLoadedBytes()
 }
 

@@ -162,5 +162,6 @@ func (m *Market) loadContents(b *book) error {
 		visitCandle: func(stored candle) { b.candles.addElement(m.memory, stored) },
 	})
 	m.updateResidentBytes(b)
+	m.residency.loadedBytes += b.residentBytes
 	return err
 }

@@ -1,5 +1,10 @@
 package market
 
+import (
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
 const (
 	// maxEvictableOrderCount keeps a book resident if loading it would stall the shard for over a few
 	// milliseconds.
@@ -21,6 +26,16 @@ type residency struct {
 	// trimmedBytes is the resident size at the end of the last Trim.
 	trimmedBytes                        int64
 	coldDirtyBytes, coldCheckpointBytes int64
+	loadedBytes                         int64
+}
+
+// CountLoadedBytes returns the memory that all loads of books have taken.
+func (m *Market) CountLoadedBytes() int64 { return m.residency.loadedBytes }
+
+// IsEvicted reports whether the book id exists, and its next use loads it.
+func (m *Market) IsEvicted(id command.BookID) bool {
+	b := m.books.Get(hashtable.ID(id))
+	return b != nil && b.bookContents == nil
 }
 
 // Usage returns the present estimates, in constant time.

@@ -58,6 +58,19 @@ func (s *Shard) GetClosedTimestamp() int64 {
 // MayNeedLoad reports whether PreloadAccount of account is likely to save a read. It is safe on any goroutine.
 func (s *Shard) MayNeedLoad(account uint64) bool { return s.economy.MayNeedLoad(account) }
 
+// MayLoadForRead reports whether TryRead of c is likely to load its account or its book from storage.
+func (s *Shard) MayLoadForRead(c *command.Command) bool {
+	if c.UsesBook() {
+		return s.market.IsEvicted(c.Order.BookID())
+	}
+	return s.economy.MayNeedLoad(c.Actor)
+}
+
+// CountLoadedBytes returns the size of the accounts and books that have been loaded from storage. It differs between replicas.
+func (s *Shard) CountLoadedBytes() int64 {
+	return s.economy.CountLoadedBytes() + s.market.CountLoadedBytes()
+}
+
 // PreloadAccount reads account from storage ahead of its use. It is safe on any goroutine.
 func (s *Shard) PreloadAccount(account uint64) { s.economy.PreloadAccount(account) }
 
