@@ -55,7 +55,7 @@ func TestReadsOfEvictedBooksLeaveTheQueueToOthers(t *testing.T) {
 			t.Fatalf("status %d and response %v, expected the best bid", read.status, &read.response)
 		}
 	}
-	if totalBytes := s.shard.CountLoadedBytes() - startBytes; totalBytes < 6*maxReadLoadBytes || firstTaskBytes > 3*maxReadLoadBytes {
+	if totalBytes := s.shard.CountLoadedBytes() - startBytes; totalBytes < 6*maxReadLoadBytes || firstTaskBytes == 0 || firstTaskBytes > 3*maxReadLoadBytes {
 		t.Errorf("the reads loaded %d bytes, and %d before another task ran, expected at least 6 and at most 3 times %d", totalBytes, firstTaskBytes, maxReadLoadBytes)
 	}
 	if precedingCount > coldReadCount/2 {
