@@ -6,10 +6,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/slots"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -74,5 +76,37 @@ func TestGameRunsWithTheExampleCatalogAndTheOrdersOfOthers(t *testing.T) {
 		if err := gatewaytest.Receive(t, ended); err != nil {
 			t.Fatalf("beside the order {%v}: %v", order, err)
 		}
+	}
+}
+
+// A lease that ends without a takeover keeps its epoch.
+func TestGapRevealsALeaseThatHasEnded(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	ledger, err := dialLedger(t.Context(), cluster.CredentialPath("instance"), client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ledger.Close()
+	session, err := ledger.OpenSession(t.Context(), client.SessionOptions{Location: location, Timeout: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	lease, err := session.Checkout(t.Context(), minerAccount, &meridianv1.Checkout{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	game := &instance{ledger: ledger, output: io.Discard, miner: client.NewParty(lease)}
+	reloadMiner := func() error {
+		game.reloadPlayers(t.Context(), client.Gap{Slots: []*meridianv1.SlotRange{{Last: slots.Count - 1}}})
+		for ; game.pendingCount > 0; time.Sleep(time.Millisecond) {
+			game.callbacks.RunCallbacks()
+		}
+		return game.err
+	}
+	if err := errors.Join(reloadMiner(), session.Close(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if err := reloadMiner(); err == nil || !strings.Contains(err.Error(), "lost the lease") {
+		t.Errorf("error %v, expected a lost lease", err)
 	}
 }

@@ -84,7 +84,7 @@ func describeEffect(effect *meridianv1.Effect) string {
 	}
 }
 
-// reloadPlayers reads the accounts whose notifications may be missing. The status reveals a missed takeover.
+// reloadPlayers reads the accounts whose notifications may be missing. The status reveals a missed takeover or revocation.
 func (g *instance) reloadPlayers(ctx context.Context, gap client.Gap) {
 	for _, player := range []client.Party{g.miner, g.buyer} {
 		if player.Account == 0 || !gap.Contains(player.Account) {
@@ -93,7 +93,7 @@ func (g *instance) reloadPlayers(ctx context.Context, gap client.Gap) {
 		g.hasSeenSale = g.hasSeenSale || player.Account == minerAccount
 		g.startTask(ctx, func(ctx context.Context) (string, error) {
 			view, err := g.ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: player.Account, Wallets: true, Status: true})
-			if err == nil && view.Status.GetEpoch() != player.Epoch {
+			if err == nil && (view.Status.GetEpoch() != player.Epoch || view.Status.GetSession() == nil) {
 				err = fmt.Errorf("lost the lease of account %d", player.Account)
 			}
 			return fmt.Sprintf("read account %d again: %v", player.Account, view.GetWallets()), err

@@ -118,7 +118,7 @@ func (d *goDriver) runCommand(ctx context.Context, command message, reply *messa
 			}
 		}
 	case "resolve":
-		d.resolveAction(ctx, decodeProto[meridianv1.Request](command.Request).GetAction(), reply)
+		return d.resolveAction(ctx, decodeProto[meridianv1.Request](command.Request).GetAction(), reply)
 	case "measure_cpu":
 		reply.CPUMicroseconds, err = d.measureCPU(command)
 	case "close_session":
@@ -137,13 +137,16 @@ func (d *goDriver) runCommand(ctx context.Context, command message, reply *messa
 	return err
 }
 
-func (d *goDriver) resolveAction(ctx context.Context, action *meridianv1.Action, reply *message) {
+func (d *goDriver) resolveAction(ctx context.Context, action *meridianv1.Action, reply *message) error {
 	response, err := d.ledger.Resolve(ctx, action.Actor, action.RequestId)
 	outcome := client.OutcomeCommitted
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure {
 		outcome, response = failure.Outcome, &meridianv1.Response{Error: failure.Detail}
+	} else if err != nil {
+		return err
 	}
 	reply.Outcome, reply.Response = outcome.String(), encodeProto(response)
+	return nil
 }
 
 func getCPUMicroseconds() int64 {

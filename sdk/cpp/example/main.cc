@@ -72,7 +72,10 @@ class Instance {
     require_accepted(ledger_.open_session(options, [this](const Result& result, std::unique_ptr<Session> session) {
       if (!session) exit_with_error(result.format_message());
       session_ = std::move(session);
-      log_in(kBuyerAccount, [this](Party buyer) { buy_ore(buyer); });
+      log_in(kBuyerAccount, [this](Party buyer) {
+        buyer_epoch_ = buyer.epoch;
+        buy_ore(buyer);
+      });
     }));
   }
 
@@ -162,15 +165,20 @@ class Instance {
     query.set_account(kBuyerAccount);
     query.set_status(true);
     query.set_orders(true);
-    require_accepted(ledger_.submit(make_read(query), [this](const Result& result) {
+    require_accepted(ledger_.submit(make_read(query), [this, epoch = buyer_epoch_](const Result& result) {
       if (result.outcome == Outcome::kUnknown) return reload_orders();
       if (!result.is_committed()) exit_with_error(result.format_message());
-      if (result.response->read().accounts(0).orders().empty()) is_order_open_ = false;
+      const v1::AccountView& view = result.response->read().accounts(0);
+      if (epoch != 0 && (view.status().epoch() != epoch || !view.status().has_session()))
+        exit_with_error("lost the lease of the buyer");
+      if (view.orders().empty()) is_order_open_ = false;
     }));
   }
 
   Client& ledger_;
   std::unique_ptr<Session> session_;
+  // Is 0 until the buyer has logged in.
+  std::uint64_t buyer_epoch_ = 0;
   bool is_order_open_ = false;
 };
 

@@ -17,6 +17,8 @@ internal sealed class GameServer
 
     private readonly Client _ledger;
     private readonly Session _session;
+    // Is 0 until the buyer has logged in.
+    private ulong _buyerEpoch;
     private bool _isOrderOpen;
 
     // A Unity script awaits these two tasks in Start.
@@ -58,7 +60,11 @@ internal sealed class GameServer
 
     private void RunTicks()
     {
-        LogIn(BuyerAccount, BuyOre);
+        LogIn(BuyerAccount, buyer =>
+        {
+            _buyerEpoch = buyer.Epoch;
+            BuyOre(buyer);
+        });
         while (_ledger.PendingCount > 0 || _isOrderOpen)
         {
             // In Unity, Update runs the handlers and LateUpdate flushes.
@@ -125,11 +131,17 @@ internal sealed class GameServer
     // After a gap, a read replaces the notifications that may be missing.
     private void ReloadOrders(Gap gap)
     {
-        if (!gap.Contains(BuyerAccount)) return;
+        if (_buyerEpoch == 0 || !gap.Contains(BuyerAccount)) return;
         _ledger.Submit(Requests.MakeRead(null, new V1.AccountQuery { Account = BuyerAccount, Status = true, Orders = true }), result =>
         {
             if (result.Outcome == Outcome.Unknown) ReloadOrders(gap);
-            else if (result.RequireCommit().Read!.Accounts[0].Orders.Count == 0) _isOrderOpen = false;
+            else ApplyView(result.RequireCommit().Read!.Accounts[0]);
         });
+    }
+
+    private void ApplyView(V1.AccountView view)
+    {
+        if (view.Status?.Session == null || view.Status.Epoch != _buyerEpoch) throw new InvalidOperationException($"lost the lease of account {BuyerAccount}");
+        if (view.Orders.Count == 0) _isOrderOpen = false;
     }
 }
