@@ -18,13 +18,10 @@
 
 Records that repeat or are out of order are refused. These checks still erased added text, so [a later fix](export-resume-erased-added-text.md) replaced those of the removed bytes.
 
-**Options not taken.** The feed could look up every position, but a program may compute positions that no transaction has ([a later fix](position-of-unrelated-cluster.md) allows for those). Comparing every line with the feed
-would read 64 MiB of history at each resume, and would depend on the filters and the encoding of the run that wrote the line.
+**Options not taken.** The feed could look up every position, but a program may compute positions that no transaction has ([a later fix](position-of-unrelated-cluster.md) allows for those). Comparing every line with the feed [came later](export-resume-kept-a-wrong-record.md).
 
 **Cost.** Two more short feed requests. Resuming a file of 80 MiB took 2.8 and 3.0 s instead of 0.2 s, on a machine with a load average of 100.
 A file whose last 64 MiB have records that overlapping runs of a release doubled is refused.
-
-**Limits.** Damage that leaves valid records in ascending order is not detected, nor is a gap from a run with other filters.
 
 **Tests.** `TestResumeRefusesFileThatClusterDoesNotConfirm`, `TestResumeRemovesBlockWithoutControlCharacters` and `TestResumeDoesNotTruncateFileWhosePositionIsRefused`.
 On real processes, whole, partial and zeroed files of 6646bba and a3c38c8 resumed on nodes of those releases and after an upgrade, and so did files from before two successive restores.

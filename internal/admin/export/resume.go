@@ -34,10 +34,11 @@ func (f *File) removeDamagedEnd(ctx context.Context, source *Source) error {
 	if err != nil {
 		return err
 	}
-	intactBytes, last, err := parseIntactLines(end)
+	intactBytes, lines, err := parseIntactLines(end, offset)
 	if err != nil {
 		return err
 	}
+	last := getLastPosition(lines)
 	if offset > 0 {
 		if last == nil {
 			return fmt.Errorf("the line at offset %d is not a transaction record, and starts before the last %d MiB, the only part that --resume repairs; export to a new file",
@@ -53,6 +54,9 @@ func (f *File) removeDamagedEnd(ctx context.Context, source *Source) error {
 	}
 	if last != nil {
 		if err := source.confirmPosition(ctx, last); err != nil {
+			return err
+		}
+		if err := source.confirmLines(ctx, lines); err != nil {
 			return err
 		}
 	}
@@ -93,21 +97,30 @@ func (f *File) findLastLineOffset(size int64) (int64, error) {
 	}
 }
 
-// parseIntactLines returns the size of the lines before the first that is not a complete record, and the position of the
-// last of them, or nil. It fails if they are not in ascending order.
-func parseIntactLines(content []byte) (intactBytes int, last *meridianv1.Position, err error) {
+// parseIntactLines returns the lines before the first that is not a complete record, and their size. content is at offset in the
+// file. It fails if they are not in ascending order.
+func parseIntactLines(content []byte, offset int64) (intactBytes int, lines []parsedLine, err error) {
 	for line := range bytes.Lines(content) {
 		record := parseRecord(line)
 		if record == nil {
 			break
 		}
-		if comparePosition(record, last) <= 0 {
+		if comparePosition(record, getLastPosition(lines)) <= 0 {
 			return 0, nil, fmt.Errorf("the record with timestamp %d and transaction_id %d is repeated or out of order", record.Timestamp, record.TransactionId)
 		}
+		position := &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
+		lines = append(lines, parsedLine{offset + int64(intactBytes), position, digestRecord(record)})
 		intactBytes += len(line)
-		last = &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
 	}
-	return intactBytes, last, nil
+	return intactBytes, lines, nil
+}
+
+// getLastPosition returns nil without lines.
+func getLastPosition(lines []parsedLine) *meridianv1.Position {
+	if len(lines) == 0 {
+		return nil
+	}
+	return lines[len(lines)-1].position
 }
 
 // parseRecord returns nil unless line is a complete record with its newline.
