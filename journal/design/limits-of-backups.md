@@ -14,7 +14,7 @@ a restore prints its cut and has every action before it, and the command and its
 | K15 | A restored cluster needs the location until it has fetched its old history | The restore says so, writes a hold, and the status warns until it is done. A damaged object gives code 200, never a wrong answer. A full download would have failed on the same object, and started nothing. `--download-history 0` and `backup verify` read it first |
 | K16 | A backup during an upgrade from the first three releases may lack a segment | Those releases left no record that tells a lost segment from an archived one, so only a peer that has it can. The segment is in the archive, the backup says that it needs the archive, and `backup verify` reads it there |
 | K37 | A time alone is accepted as a feed position by any cluster | It means "from this time", which is true of every cluster. The promise of refusal is for a batch's or a record's position. Those that the first two releases issued have no bits that name a cluster, and refusing them would stop their consumers at the upgrade |
-| K37 | A restored cluster's identifiers are new only with right clocks | Two restores of one backup share nothing but the time. Random floors would leave too few bits for ascending counters. With a clock that is behind, a restore still raises each counter by 2^38, so it differs from the old cluster; only another restore can then collide, and at most one of them may run |
+| K37 | A restored cluster's identifiers are new only with right clocks | Two restores of one backup share nothing but the time. Random floors would leave too few bits for ascending counters. A clock that is behind the previous floor still raises each counter by 2^38. An identifier can then repeat only one of a history that the restore has discarded, never one of its own |
 | K48 | A restore reissues a credential that was revoked after the cut | A restore is the state at its cut, and must undo an intruder's revocations too. The revoked token never works again: the cluster has new keys, and the new token is in a file that only the operator has. Revocations before the cut are in the shards' logs, so silent nodes cannot hide one. A credential that only they knew is missing, which denies access |
 | K65 | A replica may read the archive on its apply queue | From cluster version 5 on, only for a repeat whose records exceed 64 KiB. The leader logs it only after its own read has succeeded, so the outage must begin in between. The shard then waits, which the brief allows; going on without the record would execute the request twice |
 | K70 | A location that is too small for `--retain` stays full | Freeing more would delete times that `--retain` promises, or one of the last two bases. The command logs each failure, the metric stops, and its alert pages |

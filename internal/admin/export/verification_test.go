@@ -24,7 +24,7 @@ func TestResumeRefusesAValidLineThatIsNotTheClusters(t *testing.T) {
 	for name, change := range map[string][2]string{
 		"amount": {`"1004"`, `"1005"`}, "amount of the last line": {`"1019"`, `"1018"`}, "timestamp": {`"50"`, `"51"`}, "ID": {`"transaction_id":"5"`, `"transaction_id":"4"`},
 	} {
-		path, content := filepath.Join(t.TempDir(), "history.jsonl"), strings.Replace(exported, change[0], change[1], 1)+linePrefix
+		path, content := filepath.Join(t.TempDir(), "history.jsonl"), strings.Replace(exported, change[0], change[1], 1)
 		requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
 		_, err := OpenFile(t.Context(), path, newSource(records))
 		if actual, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "differs from this cluster's") || string(actual) != content {
