@@ -2,7 +2,7 @@
 
 **Found by** the author (a model) of [branches](../design/history-branches.md), who left it as a limit. An independent reader of the promises (a model) noted that no promise may depend on a clock.
 
-**How it showed.** By reading, and now in simulated time. Old disks of a shard's former voters run an obsolete history, which then meets the real one. In four cases the real one was set aside, or its topology replaced:
+**How it showed.** By reading; with the old rules put back, the first three cases show in simulated time. Old disks of a shard's former voters run an obsolete history, which then meets the real one. In four cases the real one could be set aside, or its topology replaced:
 
 | Case | What decided |
 |---|---|
@@ -56,11 +56,12 @@ So the only rule that never forks waits for an operator after every loss of powe
 The simulator's `fork` target now sets the old disks' clocks back in every schedule, and fails if the histories stop although their branches order them. 2,000 seeds passed, 311 of them with a conflict.
 The exhaustive model has wrong clocks and abandoned changes too: in 2,269,176 forks the obsolete history never wins. The old ranking is the planted bug `clocks-rank-branches`.
 
-Seven real processes ran three schedules, once each, with right clocks. The real balance was 1,020, and the obsolete one 51,000.
+Seven real processes ran four schedules, once or twice each, with right clocks. The real balance was 1,020, and the obsolete one 51,000.
 
 | Images | The obsolete history | Result |
 |---|---|---|
 | Without a reboot of the real nodes | Moved a voter | It ended, and all seven nodes read 1,020 |
+| The same, and the real history split the shard | Split it too, with the same new ID | Its four nodes exited. The real shards went on with 1,020, and the audit passed |
 | The real nodes rebooted too | Did not move | Its replicas ended, and the status named the two topologies |
 | The same | Moved a voter | Both stopped. After the documented steps the balance was 1,020, and the audit passed |
 
