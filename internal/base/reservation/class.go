@@ -56,6 +56,8 @@ type Reservation struct {
 
 	amount int
 	state  state
+	// round orders a queued reservation in its lane.
+	round uint64
 	// waitTime is 1 plus the argument of BeginWait, or 0.
 	waitTime atomic.Int64
 }

@@ -60,6 +60,26 @@ func TestQueueAlternatesBetweenCredentials(t *testing.T) {
 	assertNames(t, "granted", c.granted, "a5", "b1", "a2", "a3", "a4")
 }
 
+func TestCallersOfOneCredentialTakeTurns(t *testing.T) {
+	c := newTestClass(Options{Limit: Limit{Base: 1}})
+	reserve := func(names ...string) {
+		for _, name := range names {
+			r := c.newReservation(name)
+			r.Owner.Caller = uint64(name[1])
+			c.Reserve(r, 1)
+		}
+	}
+	reserve("ax0", "ax1", "ax2", "ax3", "ax4", "ay1", "ay2")
+	c.releaseOldestHolders(1)
+	// New callers do not starve the first.
+	for _, name := range []string{"ab1", "ac1", "ad1"} {
+		reserve(name)
+		c.releaseOldestHolders(1)
+	}
+	c.releaseOldestHolders(5)
+	assertNames(t, "granted", c.granted, "ax1", "ay1", "ax2", "ay2", "ab1", "ac1", "ax3", "ad1", "ax4")
+}
+
 func TestCredentialKeepsItsPositionAfterATimeout(t *testing.T) {
 	c := newTestClass(Options{Limit: Limit{Base: 1}})
 	c.reserve("a1", 1)

@@ -98,6 +98,7 @@ func (q *Queue) reserveMove(request Request, call *routing.Call, now time.Durati
 			Owner: call.Caller.GetCredentialOwner(), IsUrgent: request.IsUrgent,
 			OnGrant: func() { q.grantMove(m) }, OnEviction: func() { delete(q.moves, request.MoveID) },
 		}
+		m.held.Owner.Caller = request.MoveID >> randomIDBits
 		q.moves[request.MoveID] = m
 	}
 	q.answerMove(m, routing.StatusDeadlineExceeded)

@@ -24,6 +24,7 @@ const (
 	Unlimited = math.MaxInt32
 
 	smallLimitBytes, mediumLimitBytes = 256 << 10, 2 << 20
+	randomIDBits                      = 48
 )
 
 // SelectLimit returns the limit for a move that a shard has refused at movedBytes. An evaluation stops at its limit, so the
@@ -54,7 +55,8 @@ const (
 // Request is the payload of a call to a Queue.
 type Request struct {
 	Operation Operation
-	// MoveID is random, and new for each LimitBytes of a move.
+	// MoveID is new for each LimitBytes of a move. Its lowest randomIDBits are random, and the others identify the sender. Where
+	// an earlier release makes all random, each move counts as a sender.
 	MoveID     uint64
 	LimitBytes int
 	// IsUrgent is set if the move already holds a reservation on another shard.

@@ -31,6 +31,23 @@ func ParseRefusal(payload []byte) (movedBytes int) {
 	return economy.GetRefusedMoveBytes(response.Error)
 }
 
+type senderKey struct{}
+
+// WithSenderID returns a Caller.Context whose moves take turns with those of the credential's other senders.
+func WithSenderID(ctx context.Context, senderID uint16) context.Context {
+	return context.WithValue(ctx, senderKey{}, senderID)
+}
+
+// GetSenderID returns the argument of WithSenderID, or 0.
+func GetSenderID(ctx context.Context) uint16 {
+	senderID, _ := ctx.Value(senderKey{}).(uint16)
+	return senderID
+}
+
+func makeMoveID(caller Caller) uint64 {
+	return uint64(GetSenderID(caller.Context))<<randomIDBits | caller.Runtime.Random()>>(64-randomIDBits)
+}
+
 // Caller is what Resubmit needs of the sender of a command.
 type Caller struct {
 	// Context ends the wait for a reservation.
@@ -50,7 +67,7 @@ func Resubmit(call routing.Call, movedBytes int, caller Caller) {
 		call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
 		return
 	}
-	m := &reservedMove{Caller: caller, call: call, id: caller.Runtime.Random(), limitBytes: SelectLimit(movedBytes), slots: listShardSlots(&compiled, caller.SlotMap)}
+	m := &reservedMove{Caller: caller, call: call, id: makeMoveID(caller), limitBytes: SelectLimit(movedBytes), slots: listShardSlots(&compiled, caller.SlotMap)}
 	if compiled.HasMoveLimit, compiled.ReservedMoveBytes = false, 0; m.limitBytes != Unlimited {
 		compiled.HasMoveLimit, compiled.ReservedMoveBytes = true, uint32(m.limitBytes)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
@@ -70,5 +71,25 @@ func TestQueryContextIdentifiesItsCredential(t *testing.T) {
 	mustSucceed(0, openExchangeWithCredential(t, cluster, credential).Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{query}}))
 	if actual, expected := gatewaytest.Receive(t, recorder.callers), routing.MakeCaller(credential.Id); actual != expected {
 		t.Errorf("the query has Caller %v, expected %v", actual, expected)
+	}
+}
+
+// senderEchoingQueries answers with the movequeue.GetSenderID of a query as its timestamp.
+type senderEchoingQueries struct{ gateway.Queries }
+
+func (senderEchoingQueries) AppendResponse(ctx context.Context, buffer []byte, _ *meridianv1.Request, _ time.Duration) []byte {
+	return append(buffer, mustSucceed((&meridianv1.Response{Timestamp: int64(movequeue.GetSenderID(ctx))}).MarshalVT())...)
+}
+
+func TestQueriesOfAStreamNameItAsTheirSender(t *testing.T) {
+	cluster, _ := startCluster(t, gateway.Options{Queries: senderEchoingQueries{}})
+	getSenderID := func(stream meridianv1.Ledger_ExchangeClient) int64 {
+		request := &meridianv1.Request{Tag: 1, Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: 7}}}
+		mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{request}}))
+		return mustSucceed(stream.Recv()).Responses[0].Timestamp
+	}
+	first, second := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_READER), openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_READER)
+	if ids := [...]int64{getSenderID(first), getSenderID(first), getSenderID(second)}; ids[0] != ids[1] || ids[0] == ids[2] {
+		t.Errorf("the sender IDs are %v, expected one for the first two queries and another for the third", ids)
 	}
 }

@@ -145,6 +145,8 @@ func New(options Options) *Gateway {
 		options.GetBatchLimit = func() float64 { return computeBatchLimit(options.GetNodeCount()) }
 	}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
+	// The shards tell the exchanges of all nodes apart by the lowest bits of their IDs.
+	g.lastExchangeID.Store(uint64(rand.Uint32()))
 	g.lifetime, g.cancel = context.WithCancelCause(context.Background())
 	g.socketLifetime, g.closeSockets = context.WithCancel(context.Background())
 	g.tokenlessConnections = handshakes.Limiter{

@@ -34,7 +34,7 @@ func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload 
 	// The copy releases the payloads of the rest of the batch.
 	m.call.Payload = bytes.Clone(m.call.Payload)
 	movequeue.Resubmit(m.call, movedBytes, movequeue.Caller{
-		Context: e.ctx, Cluster: options.Cluster, SlotMap: options.GetSlotMap(), Runtime: options.Runtime,
+		Context: movequeue.WithSenderID(e.ctx, uint16(e.id)), Cluster: options.Cluster, SlotMap: options.GetSlotMap(), Runtime: options.Runtime,
 		OnTimeout: func() {
 			if checkout, isCheckout := m.sink.(*sessionCall); isCheckout {
 				checkout.releaseSlots()

@@ -70,6 +70,21 @@ func TestLargeMovesRunOneAtATimeAndAlternateBetweenCredentials(t *testing.T) {
 	}
 }
 
+func TestLargeMovesAlternateBetweenTheStreamsOfACredential(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	service := issueCredentials(cluster, meridianv1.Role_ROLE_SERVICE)
+	ledger := meridianv1.NewLedgerClient(dialGRPC(t, service, service.Token, "h2"))
+	flooding, other := mustSucceed(ledger.Exchange(t.Context())), mustSucceed(ledger.Exchange(t.Context()))
+	var calls []*gatewaytest.Call
+	for actor := range uint64(4) {
+		calls = append(calls, sendMove(t, node, flooding, actor+1, 60_000))
+	}
+	refuseLargeMoves(append(calls, sendMove(t, node, other, 5, 60_000))...)
+	for _, actor := range []uint64{1, 2, 5, 3, 4} {
+		receiveMove(t, node, actor, false).Answer(&meridianv1.Response{})
+	}
+}
+
 func TestUnansweredLargeMoveDelaysOthersForALimitedTime(t *testing.T) {
 	t.Parallel()
 	cluster, node := startCluster(t, gateway.Options{})

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/cluster/movequeue"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
@@ -73,7 +74,7 @@ func (p *queryPool) close() {
 func (t queryTask) answerQuery() {
 	encoded := wire.GetBuffer()
 	defer encoded.Release()
-	ctx := routing.WithCaller(t.exchange.ctx, routing.MakeCaller(t.exchange.credential.GetId()))
+	ctx := routing.WithCaller(movequeue.WithSenderID(t.exchange.ctx, uint16(t.exchange.id)), routing.MakeCaller(t.exchange.credential.GetId()))
 	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(ctx, encoded.Bytes, t.request, t.timeout)
 	t.exchange.DeliverReply(t.token, routing.StatusAnswered, encoded.Bytes)
 }
