@@ -145,6 +145,28 @@ func TestFullPressureHoldsPacketsAndPlayersUntilTheCheckpointEnds(t *testing.T) 
 	c.requireCommits(calls...)
 }
 
+func TestPausedBackupDoesNotProlongFullPressure(t *testing.T) {
+	c := newTestCluster(t)
+	s, newPlayerAction := c.groups[1].server, c.logInPlayer()
+	for range 20 {
+		c.execute(c.newPayout(0, 250))
+	}
+	backup, isCut := s.NewBackup(), false
+	backup.Prepare(func(error) { backup.Cut(func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err); isCut = true }) })
+	c.waitBriefly(func() bool { return isCut })
+	s.options.MemoryLimitBytes, s.memoryLimitBytes = func() int64 { return minColdLimitBytes }, minColdLimitBytes
+	if s.limitMemory(0); s.proposer.deferred.getPressure() != pressureFull {
+		t.Fatalf("the pressure is %d, expected pressureFull", s.proposer.deferred.getPressure())
+	}
+	call := c.start(newPlayerAction())
+	if c.environment.RunFor(maxPreparedTime / 10); !call.isDone {
+		t.Fatalf("a player's action is unanswered after %v", maxPreparedTime/10)
+	}
+	var files ExportedFiles
+	backup.Export(func(exported ExportedFiles, err error) { requireNoError(t, err); files = exported })
+	c.waitBriefly(func() bool { return len(files.Files) > 0 })
+}
+
 func TestWideCallsStartWithinTheirWindow(t *testing.T) {
 	const callCount = 32
 	c := newTestCluster(t)

@@ -167,6 +167,10 @@ func (s *Server) limitMemory(entryBytes int) {
 	if s.proposer.deferred.pressure.Store(int32(pressure)); pressure != pressureNone || exceedsPercent(nodeCold.totalBytes, poolBytes, urgentPercent) {
 		active.endPacing()
 	}
+	if pressure >= pressureCold && s.backup != nil {
+		// Its checkpoint would wait for the command's next step, and calls now wait for that checkpoint.
+		s.backup.writeRows()
+	}
 	if isOverLimit && active != nil && s.leadership == 0 {
 		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
 		for range minForcedStepCount + entryBytes/entryBytesPerForcedStep {
