@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,5 +94,16 @@ func TestOldBackupRestoresEachCredentialOfAnEarlierKeyAsRevoked(t *testing.T) {
 		if !slices.Equal(withheld, listed[:expectedCount]) || credentials[0].Revoked != (expectedCount == 1) || !slices.Equal(credentials[1:], listed[1:]) {
 			t.Errorf("version %d: the credentials are %v and %v are withheld, expected that only the first %d change", version, credentials, withheld, expectedCount)
 		}
+	}
+}
+
+// The increment follows an outage of the backup, in which a rotation has locked out all three.
+func TestRestoreNamesEachCredentialThatMayHaveBeenValidAtItsTime(t *testing.T) {
+	point := &RestorePoint{untilTime: 100, replayPlan: replayPlan{base: &base{manifest: &meridianv1.BackupManifest{Shards: []*meridianv1.ShardBackup{{Cut: newTestCut(10)}}}}}}
+	point.selectCredentials([]*meridianv1.Credential{{Id: 1}, {Id: 2, Revoked: true}}, &meridianv1.BackupIncrement{CompleteTime: 200, Credentials: &meridianv1.CredentialList{
+		Credentials: []*meridianv1.Credential{{Id: 1, Name: "older", Revoked: true}, {Id: 2, Name: "revoked", Revoked: true}, {Id: 3, Name: "newer", CreateTime: 50, Revoked: true}},
+	}})
+	if warnings := fmt.Sprint(point.Warnings); len(point.Warnings) != 2 || !strings.Contains(warnings, "older") || !strings.Contains(warnings, "newer") {
+		t.Errorf("the warnings are %s, expected one each of older and newer", warnings)
 	}
 }

@@ -13,10 +13,10 @@ func (p *RestorePoint) selectCredentials(previous []*meridianv1.Credential, incr
 	isAfterPoint := increment.CompleteTime >= p.untilTime
 	listed := slices.DeleteFunc(increment.Credentials.Credentials, func(credential *meridianv1.Credential) bool { return credential.CreateTime > p.untilTime })
 	for _, credential := range listed {
-		wasValid := func(other *meridianv1.Credential) bool { return other.Id == credential.Id && !other.Revoked }
+		wasRevoked := func(other *meridianv1.Credential) bool { return other.Id == credential.Id && other.Revoked }
 		if credential.RevokeTime > p.untilTime {
 			credential.Revoked, credential.RevokeTime = false, 0
-		} else if credential.Revoked && credential.RevokeTime == 0 && isAfterPoint && slices.ContainsFunc(previous, wasValid) {
+		} else if credential.Revoked && credential.RevokeTime == 0 && isAfterPoint && !slices.ContainsFunc(previous, wasRevoked) {
 			p.Warnings = append(p.Warnings, fmt.Errorf("credential %q is not restored: the backup does not say whether it was revoked before or after --until", credential.Name))
 		}
 	}
