@@ -32,7 +32,7 @@ Two signs of a mount point now stop a command before it writes:
 | Sign | Applies to | The operator overrides it by |
 |---|---|---|
 | `/etc/fstab` lists the path or an ancestor, and nothing is mounted there | Both kinds of backup, also if the mount point has an earlier backup | Removing the entry |
-| The location, or the directory in which it would be created, is empty, and nothing is mounted on it | The first `--follow` | Creating `catalog`, as for a known path |
+| The location, or the directory in which it would be created, is empty, and nothing is mounted on it | The first `--follow` | Creating `catalog`, as for a known path, or the documented setgid bit |
 
 | Option | Why not |
 |---|---|

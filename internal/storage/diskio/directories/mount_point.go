@@ -50,7 +50,7 @@ func RequireMounted(path, tablePath string) error {
 }
 
 // FindPossibleMountPoint returns the directory that path is, or in which it would be created, if that looks like the mount point of
-// an unmounted share: it is empty, and nothing is mounted on it. Otherwise it returns "".
+// an unmounted share: it is empty, nothing is mounted on it, and no operator has prepared it with the setgid bit. Otherwise it returns "".
 func FindPossibleMountPoint(path string) (string, error) {
 	existing, err := findExistingAncestor(path)
 	if err != nil {
@@ -62,6 +62,9 @@ func FindPossibleMountPoint(path string) (string, error) {
 		return "", nil
 	}
 	defer directory.Close()
+	if info, err := directory.Stat(); err != nil || info.Mode()&fs.ModeSetgid != 0 {
+		return "", err
+	}
 	if _, err := directory.Readdirnames(1); !errors.Is(err, io.EOF) || isMountRoot(existing) {
 		return "", nil
 	}

@@ -38,8 +38,11 @@ func TestPathBelowAListedMountPointNeedsItsMount(t *testing.T) {
 
 func TestOnlyAnEmptyDirectoryIsAPossibleMountPoint(t *testing.T) {
 	root := makeTree(t)
-	share := root + "/my share"
-	for path, expected := range map[string]string{share: share, share + "/new/backup": share, root + "/link": share, root: "", root + "/new": ""} {
+	share, prepared := root+"/my share", root+"/my share2"
+	if err := os.Chmod(prepared, 0o750|os.ModeSetgid); err != nil {
+		t.Fatal(err)
+	}
+	for path, expected := range map[string]string{share: share, share + "/new/backup": share, root + "/link": share, root: "", root + "/new": "", prepared + "/new": ""} {
 		if found, err := FindPossibleMountPoint(path); err != nil || found != expected {
 			t.Errorf("%s: found %q with error %v, expected %q", path, found, err, expected)
 		}
