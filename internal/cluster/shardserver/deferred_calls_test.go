@@ -152,7 +152,9 @@ func TestPausedBackupDoesNotProlongFullPressure(t *testing.T) {
 		c.execute(c.newPayout(0, 250))
 	}
 	backup, isCut := s.NewBackup(), false
-	backup.Prepare(func(error) { backup.Cut(func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err); isCut = true }) })
+	backup.Prepare(func(error) {
+		backup.Cut(func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err); isCut = true })
+	})
 	c.waitBriefly(func() bool { return isCut })
 	s.options.MemoryLimitBytes, s.memoryLimitBytes = func() int64 { return minColdLimitBytes }, minColdLimitBytes
 	if s.limitMemory(0); s.proposer.deferred.getPressure() != pressureFull {
