@@ -47,6 +47,8 @@ const seedsPerCluster = 22
 // randomHistory has its own accounts and tickets. Only two players get faulty mints and gifts, so the bounds of the others are narrow.
 type randomHistory struct {
 	oracle
+	// mayShareUnits is true once actions follow the registration of two tickets.
+	mayShareUnits        bool
 	random               *rand.Rand
 	players              []uint64
 	feeRecipient, escrow uint64
@@ -80,9 +82,7 @@ func (h *randomHistory) runProfile(profile string) {
 		h.runActions()
 	} else if h.random.IntN(3) == 0 {
 		h.correctIncidents(false)
-		// Units that two registered tickets come to share are deferred.
-		h.mayDeferAll = len(h.selections) > 1
-		h.mayKeepGain = h.mayKeepGain || h.mayDeferAll
+		h.mayShareUnits = len(h.selections) > 1
 		h.runActions()
 	}
 	if h.correctIncidents(slices.Contains(h.actionNames, "book")); strings.Contains(profile, "item-list") {
@@ -159,6 +159,10 @@ func (h *randomHistory) correctIncidents(leavesOrder bool) {
 			continue
 		}
 		h.requireNoError(err)
+		// Units that two registered tickets come to share are deferred, and the plan names the other ticket.
+		if h.mayShareUnits && slices.ContainsFunc(plan.Deferrals, func(deferral Deferral) bool { return strings.Contains(deferral.Reason, "of ticket") }) {
+			h.mayDeferAll, h.mayKeepGain = true, true
+		}
 		if result := h.applyPlan(plan); len(result.Failures) > 0 || len(result.Remainder.Steps) > 0 {
 			h.Errorf("the failures are %v and the steps %+v are due, expected none", result.Failures, result.Remainder.Steps)
 		}

@@ -3,20 +3,38 @@ package shardserver
 import (
 	"testing"
 	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestStalledCommitsHoldBackOnlyAShardThatExecutesSlowly(t *testing.T) {
+	t.Run("player", func(t *testing.T) { checkStalledCommits(t, (*testCluster).logInPlayer) })
+	t.Run("service", func(t *testing.T) { checkStalledCommits(t, (*testCluster).openServiceWindow) })
+}
+
+// openServiceWindow commits actions without a session that load nothing, and returns a function that makes further ones.
+func (c *testCluster) openServiceWindow() func() *meridianv1.Request {
+	account := c.newAccount(c.slotMap.Ranges[0].Slots)
+	var calls []*testCall
+	for range 500 {
+		calls = append(calls, c.start(c.newMint(account, account)))
+	}
+	c.requireCommits(calls...)
+	return func() *meridianv1.Request { return c.newMint(account, account) }
+}
+
+func checkStalledCommits(t *testing.T, prepareActions func(*testCluster) func() *meridianv1.Request) {
 	const roundCount, callsPerRound = 30, 100
 	for targetBytes, expectedCount := range map[int]int{16 << 20: roundCount * callsPerRound, 1: 600} {
 		c := newTestClusterWithShardCount(t, 1)
-		group, newPlayerAction := c.groups[c.slotMap.Ranges[0].Shard], c.logInPlayer()
+		group, newAction := c.groups[c.slotMap.Ranges[0].Shard], prepareActions(c)
 		c.environment.RunFor(10 * time.Millisecond)
 		group.hasMajority = false
 		proposer := group.server.proposer
 		proposer.sizer.entryBytes.Store(int64(targetBytes))
 		for range roundCount {
 			for range callsPerRound {
-				c.start(newPlayerAction())
+				c.start(newAction())
 			}
 			c.environment.RunFor(10 * time.Millisecond)
 		}
