@@ -12,7 +12,10 @@
 **Fix.** It retains what the earlier plans took beyond the reversals of the transactions before them, up to the deferred mint. Those plans recorded only one net change for each wallet.
 Capping by that change alone was rejected: a chargeback of 700 beside a refund of 300 is a change of 400, and 300 of the faulty money would return.
 
-**Limit.** If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
+**Broken again.** An independent tester (a model) showed that this counted a later plain mint, and an earlier sale whose units had been in an open exchange, as charged back by the earlier plan. The account kept 300, or 300 were minted.
+Now the whole deferred mint is retained if the earlier plans took at least that much before their refunds. Only otherwise are the other chargebacks subtracted. `checkLegacyChargebackOffsetsNoOtherChargeback` has both cases.
+
+**Limit.** If the earlier plans took less than the deferred mint, a chargeback that became due later can count as made, in the player's favour. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
 
 **Cost.** One more pass over the reversals of a plan.
 

@@ -85,6 +85,7 @@ func TestCorrections(t *testing.T) {
 		"a partial legacy chargeback lowers no refund":         checkPartialLegacyChargebackLowersNoRefund,
 		"a legacy chargeback offsets no later sale":            checkLegacyChargebackOffsetsNoLaterSale,
 		"a netted legacy chargeback is retained":               checkNettedLegacyChargebackIsRetained,
+		"a legacy chargeback offsets no other chargeback":      checkLegacyChargebackOffsetsNoOtherChargeback,
 		"a legacy burn is retained":                            checkLegacyBurnIsRetained,
 		"a legacy shared craft is retained":                    checkLegacySharedCraftIsRetained,
 		"a repeated ticket keeps a craft deferred":             checkRepeatedTicketKeepsCraftDeferred,

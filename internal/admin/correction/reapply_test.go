@@ -62,6 +62,16 @@ func checkLegacyChargebackOffsetsNoLaterSale(c *testCase) {
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
+// The legacy plan did not reverse the earlier sale, as if its units had been in an open exchange, and precedes the plain mint.
+func checkLegacyChargebackOffsetsNoOtherChargeback(c *testCase) {
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).Request())
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 200).Request())
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
 // The legacy plan has taken 700 and refunded 300 in one change of the wallet.
 func checkNettedLegacyChargebackIsRetained(c *testCase) {
 	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())

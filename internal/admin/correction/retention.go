@@ -80,35 +80,43 @@ func (r *reversal) retainChargebacks() {
 			}
 		}
 	}
-	excesses := r.computeLegacyExcesses(charged)
+	taken, otherChargebacks := r.computeLegacyChargebacks(charged)
 	for _, minted := range charged.listChanges() {
-		if excess := excesses[minted.walletKey]; excess.Sign() > 0 {
-			minted.amount = slices.MinFunc([]*big.Int{minted.amount, excess}, (*big.Int).Cmp)
+		// The other chargebacks may have become due only later, so they count only if the plans cannot have taken the whole mint.
+		if total := taken[minted.walletKey]; total.Cmp(minted.amount) < 0 {
+			minted.amount = total.Sub(total, getOrCreate(otherChargebacks, minted.walletKey))
+		}
+		if minted.amount.Sign() > 0 {
 			r.reverseMoney(r.getEntry(reversalKey{rule: ruleRetained}), []moneyChange{minted}, big.NewRat(1, 1))
 		}
 	}
 }
 
-// computeLegacyExcesses returns, for each of wallets, how much more the plans of rule version 0 have taken than the reversals of
-// the transactions before them explain. Those plans recorded only the net change, and took no more than a wallet held.
-func (r *reversal) computeLegacyExcesses(wallets walletAmounts) walletAmounts {
-	excesses := walletAmounts{}
+// computeLegacyChargebacks returns what the plans of rule version 0 have taken from each of wallets before their refunds, and what
+// the reversals of the transactions before them take. Those plans recorded only the net change, and took no more than a wallet held.
+func (r *reversal) computeLegacyChargebacks(wallets walletAmounts) (taken, otherChargebacks walletAmounts) {
+	taken, otherChargebacks = walletAmounts{}, walletAmounts{}
 	for wallet := range wallets {
-		applied, excess := r.corrections[wallet.account], getOrCreate(excesses, wallet)
+		applied, total := r.corrections[wallet.account], getOrCreate(taken, wallet)
 		for planTimestamp, planChanges := range applied.byPlan {
 			if change := planChanges[changeKey{changeType: changeWallet, asset: wallet.currency}]; change != nil && planTimestamp <= applied.legacyPlanTimestamp {
-				excess.Sub(excess, change)
+				total.Sub(total, change)
 			}
 		}
 	}
 	for key, entry := range r.entries {
 		for _, adjustment := range entry.Adjustments {
-			account := uint64(adjustment.Account)
-			excess := excesses[walletKey{account, adjustment.Currency}]
-			if excess != nil && adjustment.ItemType == 0 && r.hasLegacyCorrection(account, key.position.timestamp) {
-				excess.Add(excess, adjustment.Change.Num())
+			wallet := walletKey{uint64(adjustment.Account), adjustment.Currency}
+			if taken[wallet] == nil || adjustment.ItemType != 0 || !r.hasLegacyCorrection(wallet.account, key.position.timestamp) {
+				continue
+			}
+			if change := adjustment.Change.Num(); change.Sign() > 0 {
+				taken[wallet].Add(taken[wallet], change)
+			} else {
+				total := getOrCreate(otherChargebacks, wallet)
+				total.Sub(total, change)
 			}
 		}
 	}
-	return excesses
+	return taken, otherChargebacks
 }
