@@ -9,7 +9,11 @@
 **Fix.** Whenever a read has loaded 4 MiB of pages, it evicts the clean pages of the accounts that it has read, and copies the attributes of the view that it is filling. No result depends on that. The tester's script now peaks at 288 to 307 MiB, from 216 to 258 before the read.
 Evicting after every operation once the node is short of memory was rejected: consecutive IDs would each load their page again.
 
-**Cost.** A read whose IDs alternate among more than 4 MiB of pages loads them repeatedly, at most once for each ID.
+**The fix caused a stall.** A second independent tester (a model) sent 300 reads whose IDs alternated among 31 pages. Each ID loaded its page again, even with free memory, while [the page was charged once](reads-by-item-id-stalled-a-shard.md). Others waited 1.5 to 1.9 s.
+Now a read evicts only above the memory limit, and every replica verifies and charges a page again once the read has passed 4 MiB of others. Visiting the IDs in sorted order would be faster, but the view must keep the caller's order.
+`TestReadThatAlternatesAmongPagesIsChargedForItsLoads` shows both.
+
+**Cost.** A read whose IDs alternate among more than 4 MiB of pages verifies a page for each ID, and is charged for that.
 
 **What remains.** That read takes about half a second on a busy machine, so its first two or three attempts got code 200. A transaction or a lease command that names items in 1,000 such pages still keeps them all, since it may change them,
 and so does one filtered page of an inventory until it ends.

@@ -7,7 +7,7 @@ import (
 )
 
 // maxReadPageBytes bounds the pages that one read keeps resident after it has loaded them. Each item that it names can load 260 KiB.
-// It counts their stored size.
+// It counts their stored size. It also decides the charges of verifiedPages, so a changed value needs a new entry version.
 const maxReadPageBytes = 4 << 20
 
 // readPages describes the pages that the present read has loaded since its start or its last eviction.
@@ -23,13 +23,13 @@ func (e *Economy) resetReadPages() {
 }
 
 // evictReadPages follows each operation of a read of a, and evicts the clean pages of the read's accounts once it has loaded
-// maxReadPageBytes. That invalidates all cursors and attributes, so view gets copies of its own.
+// maxReadPageBytes beyond the memory limit. That invalidates all cursors and attributes, so view gets copies of its own.
 func (a account) evictReadPages(view *meridianv1.AccountView) {
 	e, loaded := a.economy, &a.economy.readPages
 	if count := len(loaded.accounts); count == 0 || loaded.accounts[count-1] != a.accountState {
 		loaded.accounts = append(loaded.accounts, a.accountState)
 	}
-	if e.residency.limitBytes == 0 || e.pages.CountLoadedBytes()-loaded.startBytes <= maxReadPageBytes {
+	if limitBytes := e.residency.limitBytes; limitBytes == 0 || e.pages.CountLoadedBytes()-loaded.startBytes <= maxReadPageBytes || e.getResidentBytes() <= limitBytes {
 		return
 	}
 	for _, item := range view.Items {

@@ -8,6 +8,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/work"
 )
 
 func TestReadOfManyPagesKeepsFewResident(t *testing.T) {
@@ -46,5 +47,32 @@ func TestReadOfManyPagesKeepsFewResident(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestReadThatAlternatesAmongPagesIsChargedForItsLoads(t *testing.T) {
+	const pageCount, roundCount, attributeBytes = 32, 10, 1000
+	s := newTestShard(t, allSlots)
+	var operations []command.Operation
+	for range pageCount {
+		s.mustRun(newImport(alice, &meridianv1.ItemColumns{
+			Types: slices.Repeat([]uint32{1}, paged.PageCapacity), Quantities: slices.Repeat([]int64{1}, paged.PageCapacity),
+			AttributeLengths: slices.Repeat([]uint32{attributeBytes}, paged.PageCapacity), Attributes: make([]byte, paged.PageCapacity*attributeBytes),
+		}))
+		operations = append(operations, command.Operation{Type: command.OperationReadItem, Account: alice, Item: s.getAccount(alice).getItems().LastPage()[0].Key.High})
+	}
+	s.checkpoint()
+	measureRead := func(limitBytes int64) (loadedBytes int64, usedUnits int) {
+		s.Economy = openEconomy(t, s.memory, allSlots, limitBytes)
+		s.mustRead(newRead(slices.Repeat(operations, roundCount)...))
+		return s.CountLoadedBytes(), s.meter.GetUsedUnits()
+	}
+	smallLoadedBytes, smallUnits := measureRead(1 << 20)
+	largeLoadedBytes, largeUnits := measureRead(1 << 30)
+	if smallUnits != largeUnits || int64(smallUnits)*work.VerifiedBytesPerUnit < smallLoadedBytes {
+		t.Errorf("%d units for %d loaded bytes, and %d units with enough memory, expected equal charges that cover the loads", smallUnits, smallLoadedBytes, largeUnits)
+	}
+	if maxBytes := int64(2 * pageCount * paged.PageCapacity * attributeBytes); largeLoadedBytes > maxBytes {
+		t.Errorf("the read loaded %d bytes with enough memory, expected at most %d", largeLoadedBytes, maxBytes)
 	}
 }
