@@ -12,7 +12,21 @@ are probed for as long as one that is in use is among them.
 
 **Cost.** When no shard at all has a majority, the surviving nodes of any cluster fail health checks and refuse new streams, as the survivor of three nodes always did.
 
-**Limit.** A node that reaches most of the nodes that it uses notices only once it has tried the hosts of every shard. With relays and many nodes on a machine that takes longer than 300 ms:
-`TestKnownIssueNodeOfALargeMachineNoticesIsolationLate`.
-
 **Tests.** `TestIsolationDependsOnlyOnTheMajoritiesOfShards` and `TestCutOffNodeStaysInTheMinorityWhileItUsesOneLink`.
+
+## A machine with many nodes noticed late
+
+**Found by** the work above, and then listed as a known issue (K62).
+
+**How it showed.** 72 nodes ran as three machines, with 25 reads a second on each node of the first, and the processes of the other two were paused. The first machine's nodes failed health checks after 0.9 to 2.6 s, with a median of 2.1 s.
+
+**Cause.** A node counts a host that it has never tried as unreachable only while it is in the minority of its peers. With relays, most of those are on its own machine.
+
+**Fix.** A node is also in the minority if it reaches no node outside its rack, and has failed to reach two other racks. The median is now 0.4 s on the same busy machine, and the slowest node took 1.2 s.
+With only one machine paused, no node of the first failed a check in 8 s, before or after. Probing the hosts of all shards was rejected: it needs a second round of 300 ms, and every death of a node would make its peers dial others.
+
+**Cost.** While two peers are unreachable, each tick of 50 ms looks up the racks of the peers. If two nodes of two racks fail at once, a node that uses no others outside its rack sends its clients away until it reaches one.
+
+**What remains.** By reading, a node whose peers outside its machine are all in one rack notices as late as before.
+
+**Tests.** `TestNodeOfALargeMachineNoticesItsIsolation`, which was the test of the known issue and now also gives the nodes their racks, and `TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother`.

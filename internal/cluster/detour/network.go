@@ -35,6 +35,8 @@ type Network struct {
 	// CountMajorities, if set before the first frame, returns the number of shards whose majority is among the nodes for
 	// which isIncluded is true, and the number of all shards.
 	CountMajorities func(isIncluded func(platform.NodeID) bool) (majorityCount, shardCount int)
+	// GetRack, if set before the first frame, returns the rack of a node, or "" if that is unknown.
+	GetRack func(platform.NodeID) string
 
 	underlying platform.Network
 	self       platform.NodeID
@@ -154,7 +156,9 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 	return isSent
 }
 
-// IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true.
+// IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true,
+// or if those are all in this node's rack while it has failed to reach two other racks. With relays, most of a node's peers are
+// on its own machine.
 func (n *Network) IsInMinority() bool { return n.isInMinority.Load() }
 
 // IsReachable reports whether node is this one, or has recently answered on some path.
@@ -330,7 +334,25 @@ func (n *Network) runTick() {
 		hasUnreachablePeer = hasUnreachablePeer || state == unreachable && !result.isIdle
 	}
 	n.hasUnreachablePeer.Store(hasUnreachablePeer)
-	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1)
+	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1 || counts[unreachable] > 1 && n.reachesOnlyOwnRack(now))
+}
+
+// reachesOnlyOwnRack requires unreachable nodes in two other racks, so that the loss of one rack makes it true on no other.
+func (n *Network) reachesOnlyOwnRack(now time.Duration) bool {
+	if n.GetRack == nil {
+		return false
+	}
+	ownRack, unreachableRacks := n.GetRack(n.self), map[string]bool{}
+	for _, p := range n.peers.Load().ordered {
+		switch rack, state := n.GetRack(p.id), p.getReachability(now); {
+		case rack == ownRack:
+		case state == reachable:
+			return false
+		case state == unreachable && rack != "":
+			unreachableRacks[rack] = true
+		}
+	}
+	return len(unreachableRacks) > 1
 }
 
 // searchRelays probes destination through the next few candidates.

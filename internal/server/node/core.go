@@ -139,6 +139,9 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	detours.CountMajorities = func(isIncluded func(platform.NodeID) bool) (int, int) {
 		return countMajorities(c.agent.State().Shards(), isIncluded)
 	}
+	detours.GetRack = func(node platform.NodeID) string {
+		return c.agent.State().FindNode(uint32(node)).GetLocation().GetRack()
+	}
 	state := c.agent.State()
 	if err := state.ApplyVersions(options.Runtime.ClusterVersion()); err != nil {
 		return nil, err

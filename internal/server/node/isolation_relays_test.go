@@ -9,13 +9,27 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/detour"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 // With relays, a node has links mostly to the nodes of its own machine, and has never tried most hosts of the other shards.
-func TestKnownIssueNodeOfALargeMachineNoticesIsolationLate(t *testing.T) {
-	const machineNodeCount, maxDelay = 24, 500 * time.Millisecond
+func TestNodeOfALargeMachineNoticesItsIsolation(t *testing.T) {
+	if !isIsolatedAfterCut(t, 0) {
+		t.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)
+	}
+}
+
+func TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother(t *testing.T) {
+	if isIsolatedAfterCut(t, 1) {
+		t.Error("node 1 is isolated although it reaches two machines of three")
+	}
+}
+
+const maxIsolationDelay = 500 * time.Millisecond
+
+// isIsolatedAfterCut cuts off one of three machines, each of which is a rack, and returns the verdict of node 1 on the first.
+func isIsolatedAfterCut(t *testing.T, machineIndex int) bool {
+	const machineNodeCount = 24
 	simulated, networks := environment.New(1), map[platform.NodeID]*detour.Network{}
 	var members []platform.NodeID
 	var shards []*meridianv1.GroupRecord
@@ -25,6 +39,7 @@ func TestKnownIssueNodeOfALargeMachineNoticesIsolationLate(t *testing.T) {
 	for _, id := range members {
 		process := simulated.AddNode(id).Start()
 		network := detour.NewNetwork(id, process, process, slog.New(slog.DiscardHandler))
+		network.GetRack = func(node platform.NodeID) string { return fmt.Sprint((node - 1) / machineNodeCount) }
 		network.SetMembers(members)
 		network.Handle(platform.ServiceCall, func(source platform.NodeID, frame []byte) { network.Send(source, platform.ServiceReply, frame) })
 		networks[id] = network
@@ -42,13 +57,9 @@ func TestKnownIssueNodeOfALargeMachineNoticesIsolationLate(t *testing.T) {
 		}
 	}
 	runCalls(time.Second)
-	simulated.Partition(members[:machineNodeCount]...)
-	if runCalls(maxDelay); !networks[1].HasUnreachablePeer() {
+	simulated.Partition(members[machineIndex*machineNodeCount:][:machineNodeCount]...)
+	if runCalls(maxIsolationDelay); !networks[1].HasUnreachablePeer() {
 		t.Fatal("node 1 has not noticed the cut")
 	}
-	var violation error
-	if !lacksEveryMajority(shards, networks[1]) {
-		violation = fmt.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxDelay)
-	}
-	knownissue.ExpectFailure(t, violation)
+	return lacksEveryMajority(shards, networks[1])
 }
