@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func (c *testCluster) createOperator() (id, path string) {
@@ -70,4 +73,53 @@ func TestIsolatedNodeRefusesARevokedOperator(t *testing.T) {
 			t.Errorf("%s: error %v, expected a refusal for lack of the revocations", method, err)
 		}
 	}
+}
+
+// The two nodes see the same as if the others had been destroyed before the revocation, when an operator needs these calls.
+func TestLimitNodesThatAreCutOffTogetherAcceptARevokedOperator(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 5, ShardCount: 1})
+	id, path := c.createOperator()
+	credentials, err := client.LoadCredentials(path)
+	c.check(err)
+	clusterStatus, err := c.WaitUntilSettled(c.ctx)
+	c.check(err)
+	// Each group lacks one of the two, so they hold no majority.
+	var cutOff []*localcluster.Node
+	for _, group := range []*meridianv1.GroupStatus{clusterStatus.Shards[0], clusterStatus.TopologyGroup} {
+		index := slices.IndexFunc(clusterStatus.Nodes, func(node *meridianv1.NodeStatus) bool {
+			return !slices.Contains(cutOff, c.FindNode(clusterStatus, node.Id)) &&
+				!slices.ContainsFunc(group.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node.Id })
+		})
+		cutOff = append(cutOff, c.FindNode(clusterStatus, clusterStatus.Nodes[index].Id))
+	}
+	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *localcluster.Node) bool { return slices.Contains(cutOff, node) })
+	for _, node := range cutOff {
+		c.check(node.Stop())
+	}
+	for {
+		if _, err := c.runCommand("credential", "revoke", id, "--address", others[0].ClientAddress); err == nil {
+			break
+		}
+		c.check(c.ctx.Err())
+	}
+	for _, node := range others {
+		c.check(node.Kill())
+	}
+	for _, node := range cutOff {
+		c.check(node.Restart())
+	}
+	connection, err := credentials.DialGRPC(cutOff[0].ClientAddress)
+	c.check(err)
+	defer connection.Close()
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		_, err = meridianv1.NewCredentialsClient(connection).ListCredentials(c.ctx, &meridianv1.ListCredentialsRequest{AllowStale: true})
+		if c.check(c.ctx.Err()); status.Code(err) != codes.Unavailable {
+			break
+		}
+	}
+	var violation error
+	if err == nil {
+		violation = errors.New("a revoked operator has listed the credentials")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
