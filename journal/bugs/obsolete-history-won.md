@@ -33,6 +33,17 @@ The tests found a further gap. A replica asked each witness once. If that witnes
 **Cost.** Cases that correct clocks used to settle now need an operator, and the real shard is down until then. After images of stopped machines that holds for the topology's caches even if only the real history has moved, because their messages name no configuration.
 In a cluster from before version 5, every fork without a shared branch needs one. The steady state is unchanged.
 
+### A shard without a counterpart went on
+
+**Found by** an independent tester (a model), on real processes, in that fix. The images were of stopped machines, and the obsolete history had split or merged. 40 s after contact its new shard still acknowledged mints, beside the real one.
+
+**Cause.** A node exited for a reused shard ID only when its topology was replaced. In a conflict of the topologies nothing stopped that shard: it has no branch, and no replica of the other side to disagree with.
+
+**Fix.** The reply to a conflicting topology says whether its sender has changed shards, and the topology group's members, since the fork. If either side has changed shards, a node stops all its shards, unless only its own side has changed those members.
+Stopping only the shards that were created after the fork was rejected: if the real history has merged a shard away, the obsolete one would go on serving it. The members could also order the two topologies, but a lagging cache would then lose. Here a wrong verdict only stops replicas.
+
+**Tests.** `TestShardThatAnObsoleteHistoryHasCreatedStopsAtFirstContact`. The tester's schedules then had 0 of 12 mints acknowledged, for a split and for a merge, while the real shards went on.
+
 ## What remains
 
 - Between the commit of an abandoned change and that of its branch, one round trip later, an obsolete replica looks like a history that never resumed. If it meets a real one that had rebooted before its move, it wins. The loser's files are kept.

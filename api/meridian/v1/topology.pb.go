@@ -2718,7 +2718,9 @@ type TopologyMessage struct {
 	// An empty part offers changes in parts. Beside a report, it has only a start, and requests the part there.
 	Part *UpdatePart `protobuf:"bytes,12,opt,name=part,proto3" json:"part,omitempty"`
 	// The branches of the sender's version.
-	Branches      []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
+	Branches []*TopologyBranch `protobuf:"bytes,22,rep,name=branches,proto3" json:"branches,omitempty"`
+	// Set in the reply to a node whose history conflicts with the sender's.
+	Fork          *ForkSummary `protobuf:"bytes,23,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2844,6 +2846,68 @@ func (x *TopologyMessage) GetBranches() []*TopologyBranch {
 	return nil
 }
 
+func (x *TopologyMessage) GetFork() *ForkSummary {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
+// ForkSummary is what a topology's history has done since it forked from another.
+type ForkSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has, or may have, split or merged shards.
+	HasChangedShards bool `protobuf:"varint,1,opt,name=has_changed_shards,json=hasChangedShards,proto3" json:"has_changed_shards,omitempty"`
+	// It has changed the members of the topology group.
+	HasChangedMembers bool `protobuf:"varint,2,opt,name=has_changed_members,json=hasChangedMembers,proto3" json:"has_changed_members,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ForkSummary) Reset() {
+	*x = ForkSummary{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkSummary) ProtoMessage() {}
+
+func (x *ForkSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkSummary.ProtoReflect.Descriptor instead.
+func (*ForkSummary) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ForkSummary) GetHasChangedShards() bool {
+	if x != nil {
+		return x.HasChangedShards
+	}
+	return false
+}
+
+func (x *ForkSummary) GetHasChangedMembers() bool {
+	if x != nil {
+		return x.HasChangedMembers
+	}
+	return false
+}
+
 // UpdateCursor is a position in the credentials that changed after base_version, in the order of their IDs.
 type UpdateCursor struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2858,7 +2922,7 @@ type UpdateCursor struct {
 
 func (x *UpdateCursor) Reset() {
 	*x = UpdateCursor{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2934,7 @@ func (x *UpdateCursor) String() string {
 func (*UpdateCursor) ProtoMessage() {}
 
 func (x *UpdateCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2947,7 @@ func (x *UpdateCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCursor.ProtoReflect.Descriptor instead.
 func (*UpdateCursor) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateCursor) GetBaseVersion() uint64 {
@@ -2917,7 +2981,7 @@ type UpdatePart struct {
 
 func (x *UpdatePart) Reset() {
 	*x = UpdatePart{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2993,7 @@ func (x *UpdatePart) String() string {
 func (*UpdatePart) ProtoMessage() {}
 
 func (x *UpdatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3006,7 @@ func (x *UpdatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePart.ProtoReflect.Descriptor instead.
 func (*UpdatePart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdatePart) GetStart() *UpdateCursor {
@@ -2992,7 +3056,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3068,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3081,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -3297,7 +3361,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[29]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3373,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[29]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3386,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{29}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -3369,7 +3433,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[30]
+	mi := &file_meridian_v1_topology_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3445,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[30]
+	mi := &file_meridian_v1_topology_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3458,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -3682,7 +3746,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +
-	"matchIndex\"\xad\x04\n" +
+	"matchIndex\"\xdb\x04\n" +
 	"\x0fTopologyMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
@@ -3698,7 +3762,11 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x01(\x06R\vechoedStamp\x121\n" +
 	"\x06cursor\x18\v \x01(\v2\x19.meridian.v1.UpdateCursorR\x06cursor\x12+\n" +
 	"\x04part\x18\f \x01(\v2\x17.meridian.v1.UpdatePartR\x04part\x127\n" +
-	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\"q\n" +
+	"\bbranches\x18\x16 \x03(\v2\x1b.meridian.v1.TopologyBranchR\bbranches\x12,\n" +
+	"\x04fork\x18\x17 \x01(\v2\x18.meridian.v1.ForkSummaryR\x04fork\"k\n" +
+	"\vForkSummary\x12,\n" +
+	"\x12has_changed_shards\x18\x01 \x01(\bR\x10hasChangedShards\x12.\n" +
+	"\x13has_changed_members\x18\x02 \x01(\bR\x11hasChangedMembers\"q\n" +
 	"\fUpdateCursor\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x19\n" +
 	"\bafter_id\x18\x02 \x01(\x04R\aafterId\x12#\n" +
@@ -3762,7 +3830,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -3791,12 +3859,13 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*ReplicaReport)(nil),    // 24: meridian.v1.ReplicaReport
 	(*MemberReport)(nil),     // 25: meridian.v1.MemberReport
 	(*TopologyMessage)(nil),  // 26: meridian.v1.TopologyMessage
-	(*UpdateCursor)(nil),     // 27: meridian.v1.UpdateCursor
-	(*UpdatePart)(nil),       // 28: meridian.v1.UpdatePart
-	(*TopologyRequest)(nil),  // 29: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 30: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 31: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 32: meridian.v1.Credential
+	(*ForkSummary)(nil),      // 27: meridian.v1.ForkSummary
+	(*UpdateCursor)(nil),     // 28: meridian.v1.UpdateCursor
+	(*UpdatePart)(nil),       // 29: meridian.v1.UpdatePart
+	(*TopologyRequest)(nil),  // 30: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 31: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 32: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 33: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
@@ -3820,7 +3889,7 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	18, // 18: meridian.v1.GroupRecord.merge:type_name -> meridian.v1.ShardMerge
 	7,  // 19: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
 	17, // 20: meridian.v1.ShardMerge.merged:type_name -> meridian.v1.GroupRecord
-	32, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	33, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
 	1,  // 22: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
 	3,  // 23: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
 	24, // 24: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
@@ -3829,27 +3898,28 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	4,  // 27: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
 	10, // 28: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
 	23, // 29: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	29, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	31, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	27, // 32: meridian.v1.TopologyMessage.cursor:type_name -> meridian.v1.UpdateCursor
-	28, // 33: meridian.v1.TopologyMessage.part:type_name -> meridian.v1.UpdatePart
+	30, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	32, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	28, // 32: meridian.v1.TopologyMessage.cursor:type_name -> meridian.v1.UpdateCursor
+	29, // 33: meridian.v1.TopologyMessage.part:type_name -> meridian.v1.UpdatePart
 	11, // 34: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	27, // 35: meridian.v1.UpdatePart.start:type_name -> meridian.v1.UpdateCursor
-	22, // 36: meridian.v1.UpdatePart.credentials:type_name -> meridian.v1.CredentialRecord
-	16, // 37: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	16, // 38: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	32, // 39: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	17, // 40: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	30, // 41: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 42: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	20, // 43: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
-	13, // 44: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
-	23, // 45: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	27, // 35: meridian.v1.TopologyMessage.fork:type_name -> meridian.v1.ForkSummary
+	28, // 36: meridian.v1.UpdatePart.start:type_name -> meridian.v1.UpdateCursor
+	22, // 37: meridian.v1.UpdatePart.credentials:type_name -> meridian.v1.CredentialRecord
+	16, // 38: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	16, // 39: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	33, // 40: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	17, // 41: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	31, // 42: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	6,  // 43: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	20, // 44: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
+	13, // 45: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
+	23, // 46: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3858,7 +3928,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[28].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[29].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3880,7 +3950,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

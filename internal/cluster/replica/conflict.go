@@ -18,7 +18,7 @@ import (
 // in the same way. Neither discards anything, so a conflict is not stored.
 
 type conflict struct {
-	// other is a configuration of the other history. It is only an index if a topology has named it.
+	// other is a configuration of the other history. It is only an index if a topology has named it, and empty after StopShardsForConflict.
 	other configuration
 	// isProven is false if the replica has only been told of the conflict.
 	isProven      bool
@@ -41,6 +41,18 @@ func (g *group) sendToMembers(c configuration, m message) {
 			g.sendMessage(m)
 		}
 	}
+}
+
+// StopShardsForConflict stops the local replicas of all groups but the topology's. The cluster has a second history, in which other groups may
+// have their slots. It tells no members: a node of the obsolete side can hold a replica of the present one.
+func (h *Host) StopShardsForConflict() {
+	h.postRequest(func() {
+		for _, g := range h.groups {
+			if g.id != TopologyGroupID && g.obsolete == nil {
+				g.stopForConflict(configuration{})
+			}
+		}
+	})
 }
 
 // reportConflict takes the proof that other is of another history.

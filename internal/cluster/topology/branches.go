@@ -13,13 +13,6 @@ import (
 // and every State, change and message has the whole list. A node never merges two histories: it ignores what an obsolete one sends, and
 // replaces an obsolete State as a whole. If the branches do not show which is obsolete, each side ignores the other, and reports that.
 
-const (
-	// conflictReplyTickCount is the least time between two replies to a node of a conflicting history.
-	conflictReplyTickCount = 10
-	// conflictReportTickCount is how long such a node is reported after its last message.
-	conflictReportTickCount = 600
-)
-
 // historyRelation is how the history of a State compares to another.
 type historyRelation int
 
@@ -108,31 +101,6 @@ func (c *controller) recordBranches(next *draft) {
 	}
 }
 
-// addConflictWarnings names the two histories of each group that has stopped, and the nodes whose topology is ignored.
-func (b *statusBuilder) addConflictWarnings() {
-	const remedy = "nothing shows which is obsolete, so neither is discarded: stop the nodes of the one that began on old disks, " +
-		"and follow \"Two histories\" in docs/operations.md"
-	var stoppedNodes, ignoredNodes []uint32
-	for _, node := range b.status.Nodes {
-		ignoredNodes = append(ignoredNodes, node.Usage.GetConflictingTopologyNodes()...)
-		for _, replica := range b.reports[node.Id].GetReplicas() {
-			if replica.HasConflict {
-				sides := [][]uint32{listMemberNodes(replica), replica.ConflictingNodes}
-				slices.SortFunc(sides, slices.Compare)
-				b.addWarning("group %d has two histories, on nodes %v and on nodes %v, and has stopped; %s", replica.Group, sides[0], sides[1], remedy)
-				stoppedNodes = append(stoppedNodes, node.Id)
-			}
-		}
-	}
-	if len(stoppedNodes) > 0 {
-		b.addWarning("nodes %v have stopped replicas for a second history: once its nodes are stopped, "+
-			"run `meridian node confirm-disk` for each node of the history that you keep", slices.Compact(stoppedNodes))
-	}
-	if slices.Sort(ignoredNodes); len(ignoredNodes) > 0 {
-		b.addWarning("nodes %v have another history of the topology than this status, and are ignored; %s", slices.Compact(ignoredNodes), remedy)
-	}
-}
-
 // admitHistory reports whether message is of the State's history. Otherwise it has the obsolete side get the other's whole State.
 func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.TopologyMessage) bool {
 	switch a.State().compareHistory(message) {
@@ -149,32 +117,6 @@ func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.Topolog
 		return true
 	}
 	return false
-}
-
-// recordConflict notes that source has a conflicting history, and replies, so that it does the same.
-func (a *Agent) recordConflict(source platform.NodeID, message *meridianv1.TopologyMessage) {
-	lastTick, isKnown := a.conflictTicks[source]
-	if isKnown && a.tick < lastTick+conflictReplyTickCount {
-		return
-	}
-	if !isKnown || a.tick >= lastTick+conflictReportTickCount {
-		a.options.Logger.Error("a node has another history of the topology, and nothing shows which is obsolete; neither is discarded: stop the nodes "+
-			"of the history that began on old disks; see \"Two histories\" in docs/operations.md",
-			"other_node", source, "version", a.State().Version, "other_version", message.Version)
-	}
-	a.conflictTicks[source] = a.tick
-	a.sendMessage(source, &meridianv1.TopologyMessage{})
-}
-
-// listConflictingNodes returns, in ascending order, the nodes that recordConflict has recently noted.
-func (a *Agent) listConflictingNodes() (nodes []uint32) {
-	for node, lastTick := range a.conflictTicks {
-		if a.tick < lastTick+conflictReportTickCount {
-			nodes = append(nodes, uint32(node))
-		}
-	}
-	slices.Sort(nodes)
-	return nodes
 }
 
 // hasChangedShardsSince reports whether s has begun or completed a split or a merge after the branch fork.

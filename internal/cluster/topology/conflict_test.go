@@ -12,26 +12,61 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
-// Both histories have resumed from the same disks, and only the clocks differ.
+// forkAfterAPowerLoss is startFormerVoters for two histories that resume from the same disks.
+func forkAfterAPowerLoss(t *testing.T, clockOffset time.Duration) *testCluster {
+	c := startTestCluster(t, 3, 1, 3)
+	c.RunFor(2 * time.Second)
+	var images []environment.Image
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].PowerOff()
+		c.nodes[id].positions = &replica.MemoryPositionStore{}
+		images = append(images, c.nodes[id].Disk().SaveImage())
+	}
+	for id := uint32(1); id <= 3; id++ {
+		c.startNode(id)
+	}
+	c.waitUntilSettled(30 * time.Second)
+	c.joinNodes(3, 6)
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].JumpClock(clockOffset)
+	}
+	c.replaceVoters(images)
+	return c
+}
+
+func (c *testCluster) startSplit() {
+	split := &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: 1, LastSlot: command.SlotCount - 1}}
+	_, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: split})
+	c.check(err)
+	c.RunFor(2 * time.Second)
+}
+
+// The obsolete history has a shard 2, which the present one lacks. Only the present one has moved the topology group.
+func TestShardThatAnObsoleteHistoryHasCreatedStopsAtFirstContact(t *testing.T) {
+	c := forkAfterAPowerLoss(t, 0)
+	c.startSplit()
+	child := replica.BootstrapOptions{Group: 2, Voters: []replica.ID{replica.InitialID(1), replica.InitialID(2), replica.InitialID(3)}}
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].agent.host.Bootstrap(child, c.check)
+	}
+	if status := c.waitUntilSettled(30 * time.Second); len(status.Shards) != 2 {
+		t.Fatalf("status %v, expected 2 shards in the obsolete history", status)
+	}
+	c.startPresentVoters()
+	c.RunFor(10 * time.Second)
+	for id := uint32(1); id <= 3; id++ {
+		if groups := c.nodes[id].agent.host.Status().Groups; len(groups) != 1 || !groups[0].HasConflict || groups[0].Leader != 0 {
+			t.Errorf("node %d has the replicas %+v, expected only a stopped one of shard 2", id, groups)
+		}
+	}
+	if status := c.getStatus(); !status.Available || hasWarning(status, "have stopped replicas") {
+		t.Errorf("status %v, expected that the present history goes on", status)
+	}
+}
+
 func TestNoClockMakesAnObsoleteTopologyWin(t *testing.T) {
 	for _, clockOffset := range []time.Duration{-time.Hour, 0} {
-		c := startTestCluster(t, 3, 1, 3)
-		c.RunFor(2 * time.Second)
-		var images []environment.Image
-		for id := uint32(1); id <= 3; id++ {
-			c.nodes[id].PowerOff()
-			c.nodes[id].positions = &replica.MemoryPositionStore{}
-			images = append(images, c.nodes[id].Disk().SaveImage())
-		}
-		for id := uint32(1); id <= 3; id++ {
-			c.startNode(id)
-		}
-		c.waitUntilSettled(30 * time.Second)
-		c.joinNodes(3, 6)
-		for id := uint32(1); id <= 3; id++ {
-			c.nodes[id].JumpClock(clockOffset)
-		}
-		c.replaceVoters(images)
+		c := forkAfterAPowerLoss(t, clockOffset)
 		_, err := c.sendRequest(0, newPutRequest(&meridianv1.Credential{Id: 100, Role: meridianv1.Role_ROLE_READER}))
 		c.check(err)
 		c.startPresentVoters()
@@ -54,10 +89,7 @@ func TestNoClockMakesAnObsoleteTopologyWin(t *testing.T) {
 
 func TestNodeStopsIfItsObsoleteHistoryHasSplitAShard(t *testing.T) {
 	c := startFormerVoters(t, 3)
-	split := &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: 1, LastSlot: command.SlotCount - 1}}
-	_, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: split})
-	c.check(err)
-	c.RunFor(2 * time.Second)
+	c.startSplit()
 	var exitErrors []string
 	for id := uint32(1); id <= 3; id++ {
 		c.nodes[id].OnExit = func(err error) { exitErrors = append(exitErrors, err.Error()) }

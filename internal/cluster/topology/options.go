@@ -23,6 +23,7 @@ type Host interface {
 	TransferLeadership(group replica.GroupID, node platform.NodeID)
 	RemoveReplica(group replica.GroupID, configurationIndex uint64)
 	ConfirmDisk()
+	StopShardsForConflict()
 	Status() replica.Status
 }
 
