@@ -9,3 +9,6 @@ The destination's shard does not know what will arrive, and uses a placeholder. 
 `TestRejectedArrivalOfAnItemThatTheDestinationOwnsIsNoViolation` fails with the same message without that. It is not proven that the lost run had this cause.
 
 A first version of the test burned the moved item itself. The gateway refuses that as an invalid argument, so it cannot have been the case.
+
+**An independent check.** A reviewer (a model) gave a rejection every 4xx code in four scenarios, with and without this rule. The rule adds only `CODE_CONTAINER_NOT_EMPTY` where the container is in fact full, so the checker is as strict as before, and the rule stays.
+The test above reproduces the message on real processes. Random traffic has not: 36 further runs without the rule were stopped after 110 s, before any had a result.

@@ -10,3 +10,6 @@ With 256 MiB the merge took 32 s, and with 1 GiB 12 s. Before 7fd3bf92 it took 2
 **Fix.** None tried. Followers would report their pressure with their heartbeats, so that the leader slows the source. Undoing the pause would bring back a node that exhausts its memory at every start.
 
 **Test.** `TestKnownIssueLeaderOutpacesAFollowerWithLessMemory`.
+
+**With equal limits.** Another independent tester (a model) once saw two followers with their leaders' limit catch up for over two minutes, on cores that a second cluster shared. The status reported -1 tolerated failures, and a merge waited 95 s.
+A follower accepts no entries beyond an apply backlog of 256 MiB, which bounds that lag. Slowing the source for one follower was not built, since one slow machine would then slow its shards.

@@ -21,3 +21,12 @@ a voter and a node outside its groups is seen only while that link is in use, so
 
 Two packets a second from each end of an idle pair, by construction; not measured. `TestCutOfAnIdleWatchedLinkIsListedUntilItsRepair` and
 `TestToleratedFailuresCountTheRelaysOfCutLinks`. On real processes, `status --wait` now fails for the cluster above.
+
+## The count that is too high (open)
+
+`TestKnownIssueCutToAnIdleRelayIsNotListed` shows the cut that nobody lists. The status then still warns of the cut between the voters. Two fixes were examined by reading, and neither was built.
+
+| Option | Obstacle |
+|---|---|
+| While it has a detour to a voter, a node watches all its candidates for a relay | Those include removed nodes, whose silence counts toward the node's own isolation. Beyond eight neighbours, the status does not know which nodes are candidates |
+| Count only relays that share a group with both ends | It is the option rejected above: a spare node would never count, so a harmless cut would block a rolling restart |

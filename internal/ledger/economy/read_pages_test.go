@@ -2,6 +2,7 @@ package economy
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/work"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestReadOfManyPagesKeepsFewResident(t *testing.T) {
@@ -50,18 +52,41 @@ func TestReadOfManyPagesKeepsFewResident(t *testing.T) {
 	}
 }
 
-func TestReadThatAlternatesAmongPagesIsChargedForItsLoads(t *testing.T) {
-	const pageCount, roundCount, attributeBytes = 32, 10, 1000
-	s := newTestShard(t, allSlots)
-	var operations []command.Operation
+const pageAttributeBytes = 1000
+
+// newShardWithLargePages stores pageCount full pages of alice, and returns a read of one item in each.
+func newShardWithLargePages(t *testing.T, pageCount int) (s *testShard, operations []command.Operation) {
+	s = newTestShard(t, allSlots)
 	for range pageCount {
 		s.mustRun(newImport(alice, &meridianv1.ItemColumns{
 			Types: slices.Repeat([]uint32{1}, paged.PageCapacity), Quantities: slices.Repeat([]int64{1}, paged.PageCapacity),
-			AttributeLengths: slices.Repeat([]uint32{attributeBytes}, paged.PageCapacity), Attributes: make([]byte, paged.PageCapacity*attributeBytes),
+			AttributeLengths: slices.Repeat([]uint32{pageAttributeBytes}, paged.PageCapacity), Attributes: make([]byte, paged.PageCapacity*pageAttributeBytes),
 		}))
 		operations = append(operations, command.Operation{Type: command.OperationReadItem, Account: alice, Item: s.getAccount(alice).getItems().LastPage()[0].Key.High})
 	}
 	s.checkpoint()
+	return s, operations
+}
+
+func TestKnownIssueOneTransactionPinsAPageForEachItem(t *testing.T) {
+	const limitBytes = 1 << 20
+	s, operations := newShardWithLargePages(t, 32)
+	s.Economy = openEconomy(t, s.memory, allSlots, limitBytes)
+	for index := range operations {
+		operations[index].Type, operations[index].Amount = command.OperationBurnItem, 1
+	}
+	s.mustRun(newTransaction(operations...))
+	s.Trim()
+	var violation error
+	if residentBytes := s.Usage().ResidentBytes; residentBytes > 2*limitBytes {
+		violation = fmt.Errorf("%d bytes are resident after one transaction, with a limit of %d", residentBytes, limitBytes)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestReadThatAlternatesAmongPagesIsChargedForItsLoads(t *testing.T) {
+	const pageCount, roundCount = 32, 10
+	s, operations := newShardWithLargePages(t, pageCount)
 	measureRead := func(limitBytes int64) (loadedBytes int64, usedUnits int) {
 		s.Economy = openEconomy(t, s.memory, allSlots, limitBytes)
 		s.mustRead(newRead(slices.Repeat(operations, roundCount)...))
@@ -72,7 +97,7 @@ func TestReadThatAlternatesAmongPagesIsChargedForItsLoads(t *testing.T) {
 	if smallUnits != largeUnits || int64(smallUnits)*work.VerifiedBytesPerUnit < smallLoadedBytes {
 		t.Errorf("%d units for %d loaded bytes, and %d units with enough memory, expected equal charges that cover the loads", smallUnits, smallLoadedBytes, largeUnits)
 	}
-	if maxBytes := int64(2 * pageCount * paged.PageCapacity * attributeBytes); largeLoadedBytes > maxBytes {
+	if maxBytes := int64(2 * pageCount * paged.PageCapacity * pageAttributeBytes); largeLoadedBytes > maxBytes {
 		t.Errorf("the read loaded %d bytes with enough memory, expected at most %d", largeLoadedBytes, maxBytes)
 	}
 }
