@@ -1,6 +1,7 @@
 package handshakes_test
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 const (
@@ -129,4 +131,18 @@ func TestBurstOfOneHostLosesNoConnection(t *testing.T) {
 			t.Errorf("%d connections authenticated and %d were closed, expected %d and 0", port.authenticatedCount, port.closedCount, 4*maxCount)
 		}
 	})
+}
+
+func TestLimitStalledHandshakesDelayAClientAtTheSameAddress(t *testing.T) {
+	var violation error
+	runPort(t, func(_ *testing.T, port *testPort) {
+		for range maxActiveCount {
+			port.accept("192.0.2.1", never)
+		}
+		startTime := time.Now()
+		if <-port.accept("192.0.2.1", time.Millisecond); time.Since(startTime) >= minAge {
+			violation = fmt.Errorf("a connection waited %v for the stalled ones of its address", time.Since(startTime))
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

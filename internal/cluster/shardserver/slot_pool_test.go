@@ -1,10 +1,12 @@
 package shardserver
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestQueriesAndReadsLeaveTheSlotsOfActions(t *testing.T) {
@@ -171,4 +173,19 @@ func TestStreamThatNamesThousandsOfLocationsLeavesSlotsToItsCredential(t *testin
 	if !admitSessionCall(p, command.TypeRenewSession, 2, 3) {
 		t.Error("the renewal of credential 2 was refused, expected a slot")
 	}
+}
+
+func TestLimitSeveralStreamsTakeTheirCredentialsSessionSlots(t *testing.T) {
+	p := newTestCluster(t).groups[1].server.proposer
+	for index := range uint64(2 * 3072) {
+		admitSessionCall(p, command.TypeRenewSession, 1, 1000+index)
+	}
+	var violation error
+	if !admitSessionCall(p, command.TypeRenewSession, 1, 2) {
+		violation = errors.New("the renewal of location 2 was refused beside the renewals of two streams of its credential")
+	}
+	if !admitSessionCall(p, command.TypeRenewSession, 2, 3) {
+		t.Fatal("the renewal of credential 2 was refused, expected a slot")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // startMinter returns a function that mints under a quota of 1,000, with a timeout of 20 s, and returns the resulting call.
@@ -80,4 +82,16 @@ func TestMintUnderAQuotaHasACommitDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLimitMintCanCommitLateWhileTheTimeIsUncertain(t *testing.T) {
+	clock := &manualClock{Runtime: platform.NewSystem(nil)}
+	clock.version.Raise(clusterversion.Version8, clusterversion.Version8)
+	const earliestTime, latestTime = int64(time.Hour), int64(2 * time.Hour)
+	sendMint := startMinter(t, gateway.Options{Runtime: clock, GetTimeBounds: func() (int64, int64) { return earliestTime, latestTime }})
+	var violation error
+	if delay := time.Duration(sendMint(1).Command.CommitDeadline - earliestTime); delay > time.Minute {
+		violation = fmt.Errorf("a mint with a timeout of 20 s may commit %v after its admission", delay)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

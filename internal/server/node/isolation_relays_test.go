@@ -9,26 +9,36 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/detour"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 // With relays, a node has links mostly to the nodes of its own machine, and has never tried most hosts of the other shards.
 func TestNodeOfALargeMachineNoticesItsIsolation(t *testing.T) {
-	if !isIsolatedAfterCut(t, 0) {
+	if !isIsolatedAfterCut(t, 0, 3) {
 		t.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)
 	}
 }
 
 func TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother(t *testing.T) {
-	if isIsolatedAfterCut(t, 1) {
+	if isIsolatedAfterCut(t, 1, 3) {
 		t.Error("node 1 is isolated although it reaches two machines of three")
 	}
 }
 
+// The node sees the same as if that rack had been lost, and the hosts that it has not tried were reachable.
+func TestLimitNodeThatUsesOneOtherRackNoticesIsolationLate(t *testing.T) {
+	var violation error
+	if !isIsolatedAfterCut(t, 0, 2) {
+		violation = fmt.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 const maxIsolationDelay = 500 * time.Millisecond
 
-// isIsolatedAfterCut cuts off one of three machines, each of which is a rack, and returns the verdict of node 1 on the first.
-func isIsolatedAfterCut(t *testing.T, machineIndex int) bool {
+// isIsolatedAfterCut cuts off one of three machines, the first of which is alone in its rack, and returns the verdict of node 1 on the first.
+func isIsolatedAfterCut(t *testing.T, machineIndex int, rackCount platform.NodeID) bool {
 	const machineNodeCount = 24
 	simulated, networks := environment.New(1), map[platform.NodeID]*detour.Network{}
 	var members []platform.NodeID
@@ -39,7 +49,7 @@ func isIsolatedAfterCut(t *testing.T, machineIndex int) bool {
 	for _, id := range members {
 		process := simulated.AddNode(id).Start()
 		network := detour.NewNetwork(id, process, process, slog.New(slog.DiscardHandler))
-		network.GetRack = func(node platform.NodeID) string { return fmt.Sprint((node - 1) / machineNodeCount) }
+		network.GetRack = func(node platform.NodeID) string { return fmt.Sprint(min((node-1)/machineNodeCount, rackCount-1)) }
 		network.SetMembers(members)
 		network.Handle(platform.ServiceCall, func(source platform.NodeID, frame []byte) { network.Send(source, platform.ServiceReply, frame) })
 		networks[id] = network
