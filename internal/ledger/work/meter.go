@@ -19,8 +19,10 @@ const (
 	ChangedOrder = 160
 	// ExaminedRow is an item, an order or a book that is only compared.
 	ExaminedRow = 8
-	// VerifiedRecord is a record of a page whose checksum a read verifies, and VerifiedBytesPerUnit converts its attributes.
-	VerifiedRecord, VerifiedBytesPerUnit = 4, 32
+	// VerifiedRecord is a record of a page whose checksum a read verifies.
+	VerifiedRecord = 4
+	// VerifiedBytesPerUnit converts the attributes of such a record.
+	VerifiedBytesPerUnit = 32
 )
 
 // Meter is the work of one command. Its zero value has no limit.
