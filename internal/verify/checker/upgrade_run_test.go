@@ -126,7 +126,7 @@ func (r *upgradeRun) requireEntryVersion(expected binaryVersions) {
 // startContinuousBackup runs the old binary, and returns once it has a base.
 func (r *upgradeRun) startContinuousBackup(directory string) (stop func()) {
 	var output strings.Builder
-	command := exec.CommandContext(r.t.Context(), r.oldBinary, "backup", "--follow", directory, "--cluster-dir", r.Directory())
+	command := exec.CommandContext(r.t.Context(), r.oldBinary, "backup", "--follow", clustertest.AllowBackupLocation(r.t, directory), "--cluster-dir", r.Directory())
 	command.Stdout, command.Stderr = &output, &output
 	requireNoError(r.t, command.Start())
 	r.waitUntil(func(*meridianv1.ClusterStatus) bool {
