@@ -8,6 +8,8 @@
 
 **Fix.** Both have Go's order, overlap, timeout and rotation. The Go SDK rotated only after a failed dial, so it dialed a paused node again under the same name, for 5 s. All three now also rotate after a silence.
 
+The first port marked the silent connection's own IP address at each suspicion, so a refusing next address was dialed for ever. A longer test showed that before any release. As in Go, the latest connection's address is now marked.
+
 The first C# version took 2.5 s for a timeout on Mono, which needs a second to close a socket whose thread is in `Connect`, and did that on the event loop. Each such socket is now closed on a thread of its own.
 A nonblocking `Connect` was not tried: by our reading of .NET, such a socket keeps emulating blocking calls afterwards, with one more wakeup for each read.
 

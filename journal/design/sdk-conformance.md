@@ -12,9 +12,13 @@ The C++ and C# SDKs were ported without several fixes of the Go SDK, and with ot
 | Generate the constants of each SDK from one file | It would not show how a constant is used. One SDK had the right timeout with the wrong factor |
 | State them in the manual, and measure each SDK against that table (chosen) | `TestDurationsAreThoseOfTheManual` parses the table, and fails if a row has no check |
 
-A measurement must lie within 5% of its row, plus 40 ms above. A stall can push it out, so a check has up to 40 trials within two minutes, of which one must agree in all its samples.
-A value that is too long fails every trial. One that is slightly too short could pass on a busy machine, so the earlier tests of lower bounds stay. Short delays are measured after several doublings.
-Seven other new cases have trials too, where a stall of the scripted node makes a failover correct. The others order their events: a node refuses connections or withholds an answer until the test has seen the previous step.
+A measurement must lie within 5% of its row, plus 40 ms above. Short delays are measured after several doublings, and the earlier tests of lower bounds stay.
+
+The durations and seven other new cases are about timing, so a process that gets no CPU rightly changes their result. The others order their events: a node refuses connections or withholds an answer until the test has seen the previous step.
+The first version repeated a failed trial up to 40 times. An independent reviewer (a model) refused that, since it would also pass an SDK that is wrong only now and then.
+A failed trial is now discarded only if a stall was measured during it: of 100 ms, or as long as the measurement's distance from its bounds. Any other failed trial fails the test.
+A stall is a late ticker in the test, or the wait of one of the driver's threads for a CPU within 200 ms, after its start. A ticker alone does not see a runtime that compiles on a fraction of a core.
+On a machine that is never free of such stalls, a fault that shows only now and then could still be discarded with its trial.
 
 ## Earlier bugs
 

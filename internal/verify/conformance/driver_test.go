@@ -151,6 +151,7 @@ func connectDriver(t *testing.T, tested sdk, options clientOptions) *driver {
 	t.Helper()
 	d := startDriver(t, tested)
 	d.runCommand(message{Name: "connect", Options: &options})
+	monitorDriver(t, d)
 	return d
 }
 

@@ -67,8 +67,8 @@ func (d documentedDuration) checkSample(measured sample) error {
 	}
 	lowerBound := time.Duration(minDuration * (1 - relativeTolerance))
 	upperBound := time.Duration(maxDuration*(1+relativeTolerance)) + absoluteTolerance
-	if measured.duration < lowerBound || measured.duration > upperBound {
-		return fmt.Errorf("measured %v, expected %v to %v", measured.duration, time.Duration(minDuration), time.Duration(maxDuration))
+	if deviation := max(lowerBound-measured.duration, measured.duration-upperBound); deviation > 0 {
+		return deviationError{fmt.Errorf("measured %v, expected %v to %v", measured.duration, time.Duration(minDuration), time.Duration(maxDuration)), deviation}
 	}
 	return nil
 }
@@ -90,7 +90,7 @@ func TestDurationsAreThoseOfTheManual(t *testing.T) {
 			checks.Go(func() {
 				defer func() { <-permits }()
 				t.Run(name+"/"+tested.name, func(t *testing.T) {
-					runTrials(t, func(t *testing.T) (err error) {
+					runUnlessStalled(t, func(t *testing.T) (err error) {
 						for _, measured := range check.measure(t, tested) {
 							err = cmp.Or(err, rows[name].checkSample(measured))
 						}

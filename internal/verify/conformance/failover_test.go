@@ -140,8 +140,11 @@ func TestClientReturnsToItsPreferredNode(t *testing.T) {
 	for _, tested := range listSDKs() {
 		c := startScriptedCluster(t, 2)
 		d := c.connectDriver(tested, clientOptions{})
+		// If the dial of the second node is slow, the client also dials the first again.
+		c.nodes[0].isDown.Store(true)
 		c.nodes[0].closeConnections()
 		waitUntil(t, tested.name+" on the second node", func() bool { return d.getAddress() == c.nodes[1].address })
+		c.nodes[0].isDown.Store(false)
 		checks = append(checks, func() {
 			waitUntil(t, tested.name+" on the preferred node", func() bool {
 				// The call that starts the probe may be sent on both connections.

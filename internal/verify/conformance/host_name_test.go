@@ -87,7 +87,7 @@ func TestUnreachableAddressesOfAHostNameDelayNoDialBeyondItsTimeout(t *testing.T
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		// A client that picks an address at random succeeds in all dials once in 9^6 trials.
 		const unreachableCount, dialCount, tcpTimeout = 8, 6, 1500 * time.Millisecond
-		runTrials(t, func(t *testing.T) error {
+		runUnlessStalled(t, func(t *testing.T) error {
 			c := startNamedCluster(t, tested, unreachableCount, 1)
 			d, node := c.connectByName(longTimeoutMs), c.nodes[0]
 			for range dialCount {
@@ -106,8 +106,8 @@ func TestUnreachableAddressesOfAHostNameDelayNoDialBeyondItsTimeout(t *testing.T
 // A stall lets the attempt for the next IP address start too, which may win.
 func TestHostNameLeadsToItsNextAddressAfterARefusalOrASilence(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
-		const nodeCount, refusingCount = 8, 3
-		runTrials(t, func(t *testing.T) error {
+		const nodeCount, refusingCount = 3, 1
+		runUnlessStalled(t, func(t *testing.T) error {
 			c := startNamedCluster(t, tested, 0, nodeCount)
 			for index, node := range c.nodes {
 				node.isDown.Store(index < refusingCount)
@@ -115,15 +115,13 @@ func TestHostNameLeadsToItsNextAddressAfterARefusalOrASilence(t *testing.T) {
 			}
 			// The refusals count as an outage, after which the timeout is 16 times as long.
 			c.connectByName(50).submitRequest(newGrant(player))
-			for _, expectedIndex := range []int{refusingCount, refusingCount + 1} {
+			for _, expectedIndex := range []int{1, 2, 1} {
 				if index := slices.Index(c.nodes, c.receiveAttempt().node); index != expectedIndex {
 					return fmt.Errorf("the call reached the IP address with index %d, expected %d", index, expectedIndex)
 				}
 			}
-			for index, node := range c.nodes[:refusingCount] {
-				if count := node.connectionCount.Load(); count != 1 {
-					return fmt.Errorf("%d dials of the refusing IP address with index %d, expected 1", count, index)
-				}
+			if count := c.nodes[0].connectionCount.Load(); count != 2 {
+				return fmt.Errorf("%d dials of the refusing IP address, expected 2", count)
 			}
 			return nil
 		})

@@ -102,13 +102,15 @@ func TestSmallPartialFrameDoesNotPreventNodeChange(t *testing.T) {
 
 func TestSecondLargeResponseDoesNotPreventNodeChange(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
+		// It exceeds the buffers of both sockets, so the client has received most of it when the write returns.
+		const byteCount = 24 << 20
 		c := startScriptedCluster(t, 2)
 		calls, attempts := c.submitBehindFailingRenewals(tested, 2)
-		finishFirst := attempts[0].beginSuccess(largeResponseBytes)
+		finishFirst := attempts[0].beginSuccess(byteCount)
 		c.nodes[1].isDown.Store(false)
 		waitUntil(t, "an attempt on the second node", func() bool { return c.receiveAttempt().node == c.nodes[1] })
 		finishFirst()
-		attempts[1].beginSuccess(largeResponseBytes)
+		attempts[1].beginSuccess(byteCount)
 		if count := calls[0].expectCommit().attemptCount; count != 1 {
 			t.Errorf("%d attempts of the first action, expected 1", count)
 		}

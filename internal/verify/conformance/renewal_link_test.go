@@ -2,14 +2,19 @@ package conformance
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// largeResponseBytes exceeds the buffers of both sockets, so the client has received most of a response when its write returns.
-const largeResponseBytes = 24 << 20
+// beginLargeSuccess returns once the client has read over 64 KiB of a response. With a small send buffer, and a receive buffer that
+// grows only as the client reads, the sockets cannot hold the rest of what it writes.
+func (a *attempt) beginLargeSuccess() (finish func()) {
+	_ = a.connection.NetConn().(*net.TCPConn).SetWriteBuffer(64 << 10) // It fails only for a closed connection.
+	return a.beginSuccess(4 << 20)
+}
 
 func (c *scriptedCluster) setAllDown() {
 	for _, node := range c.nodes {
@@ -68,7 +73,7 @@ func TestConsecutiveLargeResponsesAreNotRestarted(t *testing.T) {
 			if large.node == other {
 				other = c.nodes[1]
 			}
-			finish := large.beginSuccess(largeResponseBytes)
+			finish := large.beginLargeSuccess()
 			c.admitRenewalLink(other)
 			finish()
 			if call.expectCommitAfter(1); index == 2 {
@@ -83,7 +88,7 @@ func TestCallBehindALargeResponseMovesToTheRenewalLinkWhenThatEnds(t *testing.T)
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 2)
 		calls, attempts := c.submitBehindFailingRenewals(tested, 2)
-		finish := attempts[0].beginSuccess(largeResponseBytes)
+		finish := attempts[0].beginLargeSuccess()
 		c.admitRenewalLink(c.nodes[1])
 		finish()
 		calls[0].expectCommitAfter(1)
@@ -151,7 +156,7 @@ func TestRenewalsDoNotRestartAResponseThatBeginsDuringTheDial(t *testing.T) {
 		other.readMutex.Lock()
 		other.isDown.Store(false)
 		other.pingTimes.waitForEventAfter(t, startTime)
-		finish := attempts[0].beginSuccess(largeResponseBytes)
+		finish := attempts[0].beginLargeSuccess()
 		other.readMutex.Unlock()
 		c.answerRenewalsOn(other, startTime, 1)
 		finish()
@@ -164,7 +169,7 @@ func TestRenewalLinkReportsTheRevocation(t *testing.T) {
 		c := startScriptedCluster(t, 2)
 		d := c.openSessionOnDownNodes(tested)
 		d.submitRequest(newGrant(player))
-		c.receiveAction().beginSuccess(largeResponseBytes)
+		c.receiveAction().beginLargeSuccess()
 		c.nodes[1].isDown.Store(false)
 		waitUntil(t, "the revocation", func() bool {
 			for _, received := range c.collectAttempts(0) {
@@ -182,13 +187,17 @@ func TestRenewalLinkLeavesANodeThatAnswersNoRenewal(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 3)
 		calls, attempts := c.submitBehindFailingRenewals(tested, 1)
-		finish := attempts[0].beginSuccess(largeResponseBytes)
+		finish := attempts[0].beginLargeSuccess()
 		c.nodes[1].isDown.Store(false)
 		c.nodes[2].isDown.Store(false)
+		// One answer ends the doubling of the intervals between dials. That node then answers no more.
 		reachedNodes := map[*scriptedNode]bool{}
 		waitUntil(t, "renewals on both other nodes", func() bool {
-			reachedNodes[c.receiveAttempt().node] = true
-			return reachedNodes[c.nodes[1]] && reachedNodes[c.nodes[2]]
+			if received := c.receiveAttempt(); received.node != c.nodes[0] && !reachedNodes[received.node] {
+				reachedNodes[received.node] = true
+				received.sendSuccess()
+			}
+			return len(reachedNodes) == 2
 		})
 		finish()
 		calls[0].expectCommitAfter(1)
@@ -199,7 +208,7 @@ func TestSuccessfulRenewalAbandonsTheDialOfAnotherNode(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		// It is below the handshake's timeout.
 		const maxDialDuration = 4 * time.Second
-		runTrials(t, func(t *testing.T) error {
+		runUnlessStalled(t, func(t *testing.T) error {
 			c, paused := startScriptedCluster(t, 1), startPausedNodes(t, 1, 0)
 			c.credentials.Addresses = append(c.credentials.Addresses, paused.addresses...)
 			d := c.connectDriver(tested, clientOptions{})

@@ -157,12 +157,13 @@ func TestOldCallIsDeferredAfterAnOverloadOnlyWithALongRetryAfter(t *testing.T) {
 // After a stall between two ticks, a retry rightly has a batch of its own.
 func TestRetryJoinsTheBatchOfTheNextTick(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
-		const retryCount, tickInterval = 3, 20 * time.Millisecond
-		runTrials(t, func(t *testing.T) (err error) {
+		// A retry waits batchDelay after the last batch for the next.
+		const retryCount, tickInterval, batchDelay = 3, 10 * time.Millisecond, 75 * time.Millisecond
+		runUnlessStalled(t, func(t *testing.T) (err error) {
 			c, refused := startScriptedCluster(t, 1), client.Party{Account: 8}
 			d, attemptCount := c.connectDriver(tested, clientOptions{}), 0
 			c.answerUntilResult(d.submitRequest(newGrant(player)))
-			d.submitRequest(newGrant(refused))
+			d.submitTick(newGrant(refused), newGrant(player))
 			waitUntil(t, "the retries", func() bool {
 				d.submitRequest(newGrant(player))
 				for _, received := range c.collectAttempts(tickInterval) {
@@ -171,7 +172,7 @@ func TestRetryJoinsTheBatchOfTheNextTick(t *testing.T) {
 						continue
 					}
 					if attemptCount++; attemptCount > 1 && len(received.batch.Requests) == 1 {
-						err = errors.New("a retry was the only request of its batch")
+						err = deviationError{errors.New("a retry was the only request of its batch"), batchDelay - 2*tickInterval}
 					}
 					received.sendError(codeOverloaded)
 				}

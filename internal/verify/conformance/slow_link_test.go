@@ -19,7 +19,7 @@ func (c *scriptedCluster) checkSingleAttempt(call pendingReply) error {
 
 func TestProgressWithinATLSRecordCausesNoFailover(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
-		runTrials(t, func(t *testing.T) error {
+		runUnlessStalled(t, func(t *testing.T) error {
 			c := startScriptedCluster(t, 2)
 			c.nodes[0].config.Load().DynamicRecordSizingDisabled = true
 			link := c.startSlowLink()
@@ -36,7 +36,7 @@ func TestProgressWithinATLSRecordCausesNoFailover(t *testing.T) {
 func TestReportsOfASlowUploadCauseNoFailover(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		const failoverTimeout, reportInterval = 600 * time.Millisecond, 50 * time.Millisecond
-		runTrials(t, func(t *testing.T) error {
+		runUnlessStalled(t, func(t *testing.T) error {
 			c := startScriptedCluster(t, 2)
 			d := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: int(failoverTimeout.Milliseconds())})
 			c.answerUntilResult(d.submitRequest(newGrant(player)))
@@ -80,7 +80,7 @@ func TestResponseThatBeginsDuringTheDialEndsTheFailover(t *testing.T) {
 		call, received := d.submitRequest(newGrant(player)), c.receiveAttempt()
 		waitUntil(t, "a handshake that waits", func() bool { return other.greetingCount.Load() > 0 })
 		other.isDown.Store(true)
-		finish := received.beginSuccess(largeResponseBytes)
+		finish := received.beginLargeSuccess()
 		other.greetingMutex.Unlock()
 		waitUntil(t, "the end of the dial, or a retry", func() bool { return other.closedCount.Load() >= other.connectionCount.Load() || len(c.attempts) > 0 })
 		finish()
@@ -108,7 +108,7 @@ func TestRefusalsOfANodeThatIgnoresPingsDoNotPostponeTheFailover(t *testing.T) {
 
 func TestFormerConnectionLastsWhileItsResponseArrives(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
-		runTrials(t, func(t *testing.T) error {
+		runUnlessStalled(t, func(t *testing.T) error {
 			c := startScriptedCluster(t, 2)
 			link := c.startSlowLink()
 			call, received := c.connectDriver(tested, clientOptions{FailoverTimeoutMs: 200}).submitRequest(newGrant(player)), c.receiveAttempt()

@@ -62,8 +62,8 @@ struct EventLoop::State {
   std::string server_name, formation_id, token;
   // Once a node has passed, a failed verification shows only that an address is stale.
   bool has_verified_node = false;
-  // Has the IP address that failed last, for each dialed address.
-  std::map<std::string, Tcp::endpoint> failed_endpoints;
+  // These have the IP address of the latest connection, and that of the latest one that failed, for each dialed address.
+  std::map<std::string, Tcp::endpoint> connected_endpoints, failed_endpoints;
   asio::ssl::context tls{asio::ssl::context::tls_client};
   asio::io_context context{1};
   Resolver resolver{context};
@@ -213,7 +213,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
                                      [this](asio::error_code error, Tcp::socket& socket, const Tcp::endpoint& connected) {
                                        if (error) return fail({error.message()});
                                        static_cast<Tcp::socket&>(stream.next_layer()) = std::move(socket);
-                                       endpoint = connected;
+                                       loop_state.connected_endpoints[owner.address_] = connected;
                                        start_handshake();
                                      });
     dial->start_attempt();
@@ -295,8 +295,6 @@ struct Connection::State : std::enable_shared_from_this<State> {
   Listener* listener;
   asio::ssl::stream<Socket> stream;
   std::shared_ptr<TcpDial> dial;
-  // Is set once the socket is connected.
-  std::optional<Tcp::endpoint> endpoint;
   Timer timeout;
   Time handshake_deadline = Clock::now() + kHandshakeTimeout;
   std::vector<char> input;
@@ -320,7 +318,7 @@ Connection::~Connection() { state_->close(); }
 void Connection::set_listener(Listener& listener) { state_->listener = &listener; }
 
 void Connection::report_failure() {
-  if (state_->endpoint) state_->loop_state.failed_endpoints[address_] = *state_->endpoint;
+  state_->loop_state.failed_endpoints[address_] = state_->loop_state.connected_endpoints[address_];
 }
 
 void Connection::expect_frame(Duration timeout) { state_->timeout.set_deadline(Clock::now() + timeout); }

@@ -91,7 +91,7 @@ class Connection {
 
   const std::string& get_address() const { return address_; }
   void set_listener(Listener& listener);
-  // Makes later dials of the address try the IP address of this connection last.
+  // Makes later dials of the address try the IP address of its latest connection last, so that repeated failures try all.
   void report_failure();
   // Fails the connection unless a frame arrives within timeout.
   void expect_frame(Duration timeout);

@@ -62,7 +62,9 @@ namespace Meridian.Internal
             StartThread("meridian-reader", () =>
             {
                 (string host, ushort port) = ParseAddress(address) ?? throw new ConnectionException("the address is not host:port");
-                using Stream stream = settings.Verifier.RunHandshake(new MonitoredStream(_dial.Connect(host, port, failed), this));
+                (Socket socket, IPAddress connected) = _dial.Connect(host, port, failed);
+                Post(() => settings.ConnectedIpAddresses[address] = connected);
+                using Stream stream = settings.Verifier.RunHandshake(new MonitoredStream(socket, this));
                 StartThread("meridian-writer", () => WriteFrames(stream));
                 ReadFrames(stream);
             });
@@ -88,10 +90,10 @@ namespace Meridian.Internal
             return colonIndex > 0 && ushort.TryParse(address.Substring(colonIndex + 1), out ushort port) ? (address.Substring(0, colonIndex).Trim('[', ']'), port) : null;
         }
 
-        /// <summary>Makes later dials of the address try the IP address of this connection last.</summary>
+        /// <summary>Makes later dials of the address try the IP address of its latest connection last, so that repeated failures try all.</summary>
         public void ReportFailure()
         {
-            if (_dial.ConnectedAddress is { } connected) _settings.FailedIpAddresses[Address] = connected;
+            if (_settings.ConnectedIpAddresses.TryGetValue(Address, out IPAddress? connected)) _settings.FailedIpAddresses[Address] = connected;
         }
 
         /// <summary>Fails the connection unless a frame arrives within <paramref name="timeout"/>.</summary>

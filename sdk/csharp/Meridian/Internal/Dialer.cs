@@ -29,6 +29,9 @@ namespace Meridian.Internal
 
         public byte[] FollowFrame { get; }
 
+        /// <summary>Has the IP address of the latest connection, for each dialed address.</summary>
+        public Dictionary<string, IPAddress> ConnectedIpAddresses { get; } = new();
+
         /// <summary>Has the IP address that failed last, for each dialed address.</summary>
         public Dictionary<string, IPAddress> FailedIpAddresses { get; } = new();
     }

@@ -21,15 +21,13 @@ namespace Meridian.Internal
         private readonly List<Socket> _sockets = new();
         private readonly List<Exception> _errors = new();
         private Socket? _connected;
-        private volatile IPAddress? _connectedAddress;
+        private IPAddress? _connectedAddress;
         private bool _isDisposed;
 
         public TcpDial(EventLoop loop) => _loop = loop;
 
-        public IPAddress? ConnectedAddress => _connectedAddress;
-
         /// <summary>Blocks. It tries <paramref name="failed"/> last.</summary>
-        public Socket Connect(string host, ushort port, IPAddress? failed)
+        public (Socket Socket, IPAddress Address) Connect(string host, ushort port, IPAddress? failed)
         {
             List<IPAddress> targets = OrderAddresses(Dns.GetHostAddresses(host), failed);
             // The last attempt has at least half of the timeout.
@@ -53,7 +51,7 @@ namespace Meridian.Internal
                     }
                 }
                 AbortAttempts();
-                return _connected;
+                return (_connected, _connectedAddress!);
             }
         }
 

@@ -8,21 +8,6 @@ import (
 	"time"
 )
 
-// runTrials is for a case in which a stall of the test's own node rightly changes what a client does, or delays what the test measures.
-// It repeats trial until that returns nil. An SDK that breaks the rule fails every trial, and a failure of t ends the test at once.
-func runTrials(t *testing.T, trial func(t *testing.T) error) {
-	t.Helper()
-	const maxTrialCount, timeout = 40, 2 * time.Minute
-	var err error
-	for count, deadline := 0, time.Now().Add(timeout); count < maxTrialCount && time.Now().Before(deadline); count++ {
-		if !t.Run("trial", func(t *testing.T) { err = trial(t) }) || err == nil {
-			return
-		}
-		t.Log(err)
-	}
-	t.Fatalf("every trial failed, the last with: %v", err)
-}
-
 // eventTimes records when the events of one kind happen.
 type eventTimes struct {
 	mutex sync.Mutex
@@ -119,5 +104,7 @@ func startDialing(t *testing.T, tested sdk, addresses ...string) {
 	credentials := startScriptedCluster(t, 0).credentials
 	credentials.Addresses = addresses
 	options := &clientOptions{CredentialsPath: saveCredentials(t, credentials), PreferredAddress: addresses[0], RequestTimeoutMs: 1}
-	startDriver(t, tested).sendCommand(message{Name: "connect", Options: options})
+	d := startDriver(t, tested)
+	d.sendCommand(message{Name: "connect", Options: options}).expectError()
+	monitorDriver(t, d)
 }
