@@ -109,7 +109,7 @@ func (v *View) listOwnRecords(selection Selection) (Listing, error) {
 }
 
 // endAtArchive follows a failed read of the archive. It limits the listing to the records that are later than all dropped
-// ones and all that only the archived runs index, and reports whether it has any. firstLocalPage is from the start of the search.
+// ones and all that only an archived or a refused run indexes, and reports whether it has any. firstLocalPage is from the start of the search.
 func (l *lister) endAtArchive(firstLocalPage uint64) bool {
 	// The pending addresses are all local, or all dropped.
 	if l.err = nil; l.archivedPageCount == 0 {
@@ -117,7 +117,7 @@ func (l *lister) endAtArchive(firstLocalPage uint64) bool {
 	}
 	view := l.reader.view
 	indexedAddress := view.version.firstLocalAddress
-	if incomplete := view.version.incompleteLocalRun; incomplete != nil {
+	if incomplete := view.version.incompleteRun; incomplete != nil && incomplete.objects == nil {
 		indexedAddress = incomplete.endAddress
 	}
 	boundary, err := l.reader.readPage(max(firstLocalPage, view.log.getFirstLocalPage(), indexedAddress.getPageNumber()))
