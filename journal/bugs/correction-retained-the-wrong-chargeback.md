@@ -15,7 +15,12 @@ Capping by that change alone was rejected: a chargeback of 700 beside a refund o
 **Broken again.** An independent tester (a model) showed that this counted a later plain mint, and an earlier sale whose units had been in an open exchange, as charged back by the earlier plan. The account kept 300, or 300 were minted.
 Now the whole deferred mint is retained if the earlier plans took at least that much before their refunds. Only otherwise are the other chargebacks subtracted. `checkLegacyChargebackOffsetsNoOtherChargeback` has both cases.
 
-**Limit.** If the earlier plans took less than the deferred mint, a chargeback that became due later can count as made, in the player's favour. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
+**Broken a second time.** The same tester then showed that this charged a player for a craft which the earlier release had deferred too, since a chargeback of something else was as large. For a sale to a vendor that was so from the first fix on,
+and it also minted a delivered job's contract again. Only a selected mint is certain to have been charged back, so only that is now retained whole. The money of a craft is retained as far as nothing else explains what was taken.
+A sale to a vendor is retained, with its past, only if the earlier plans took all that this needs. Comparing only its price was tried first, and failed where the same wallet also got a refund for the goods.
+`checkLegacyChargebackExplainsNoDeferredCraft` fails without this, and `checkLegacyVendorChargebackIsRetained` with the first try.
+
+**Limit.** The earlier plans' records do not say what they were for, so doubt goes to the player. Beside a craft, or if those plans took less than the deferred mint, a chargeback that became due later can count as made. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
 
 **Cost.** One more pass over the reversals of a plan.
 

@@ -86,6 +86,8 @@ func TestCorrections(t *testing.T) {
 		"a legacy chargeback offsets no later sale":            checkLegacyChargebackOffsetsNoLaterSale,
 		"a netted legacy chargeback is retained":               checkNettedLegacyChargebackIsRetained,
 		"a legacy chargeback offsets no other chargeback":      checkLegacyChargebackOffsetsNoOtherChargeback,
+		"a legacy chargeback explains no deferred craft":       checkLegacyChargebackExplainsNoDeferredCraft,
+		"a legacy chargeback of a vendor's price is retained":  checkLegacyVendorChargebackIsRetained,
 		"a legacy burn is retained":                            checkLegacyBurnIsRetained,
 		"a legacy shared craft is retained":                    checkLegacySharedCraftIsRetained,
 		"a repeated ticket keeps a craft deferred":             checkRepeatedTicketKeepsCraftDeferred,

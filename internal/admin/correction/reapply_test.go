@@ -72,6 +72,29 @@ func checkLegacyChargebackOffsetsNoOtherChargeback(c *testCase) {
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
+// The legacy plan has taken only the bounty, and left both crafts as they were.
+func checkLegacyChargebackExplainsNoDeferredCraft(c *testCase) {
+	vendorSale := newTransaction(c.first, "vendor").BurnStack(c.first, c.mintStack(c.first, c.ship, 1, 0)).BurnStack(c.first, c.mintFaultyOre(c.first, 999))
+	c.call(vendorSale.MintMoney(c.first, 1, 700).Request())
+	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0]).SetClaim(c.first, 7, c.first)
+	craft := newTransaction(c.first, "craft").BurnStack(c.first, c.call(loot.Request()).Action.CreatedItemIds[0]).MintMoney(c.first, 1, 200)
+	c.call(craft.MintItem(client.Stack{Type: c.ship, Quantity: 1}, client.Destination{Account: c.first}).Request())
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 1000).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 1000).Request())
+	c.applyCompletely()
+	c.expectState("0/10900 0/10000 0/10000")
+}
+
+func checkLegacyVendorChargebackIsRetained(c *testCase) {
+	itemID := c.mintFaultyOre(c.second, 999)
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, itemID, client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
+	c.call(newTransaction(c.first, "vendor").BurnStack(c.first, c.mintStack(c.first, c.ship, 1, 0)).BurnStack(c.first, itemID).MintMoney(c.first, 1, 1000).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 999-300).Request())
+	c.call(c.newLegacyCorrection(c.second).BurnMoney(c.second, 1, 300).Request())
+	c.applyCompletely()
+	c.expectState("0/10001 0/10000 0/10000")
+}
+
 // The legacy plan has taken 700 and refunded 300 in one change of the wallet.
 func checkNettedLegacyChargebackIsRetained(c *testCase) {
 	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())

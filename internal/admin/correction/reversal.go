@@ -75,6 +75,8 @@ type reversal struct {
 	restorations []restoration
 	// includesRetained is true in the pass that also reverses the past of the retained corrections.
 	includesRetained bool
+	// retainedVendorSales has the prices of the deferred sales to a vendor that rule version 0 has charged back.
+	retainedVendorSales map[*craft][]moneyChange
 }
 
 // restoration is restoredQuantity units of what the transaction at position has burned.
@@ -93,7 +95,7 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 		return nil, err
 	}
 	// The deferral of one craft's outputs can lower the share of another.
-	r := &reversal{trace: t, craftReasons: map[*craft]string{}}
+	r := &reversal{trace: t, craftReasons: map[*craft]string{}, retainedVendorSales: map[*craft][]moneyChange{}}
 	for deferredCount := -1; deferredCount < len(r.craftReasons); {
 		deferredCount = len(r.craftReasons)
 		r.reverseOrigins()
@@ -101,9 +103,6 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 	r.retainCorrectedUnits()
 	if err := r.addRestorations(ctx); err != nil {
 		return nil, err
-	}
-	for _, minted := range walletAmounts(t.chargeableMoney).listChanges() {
-		r.reverseMoney(r.getEntry(reversalKey{subject: minted.account, rule: ruleMint}), []moneyChange{minted}, big.NewRat(1, 1))
 	}
 	for account, applied := range t.corrections {
 		for key, amount := range applied.total {
@@ -190,6 +189,9 @@ func (r *reversal) reverseOrigins() {
 		entry.Share = quantity.Quo(quantity, new(big.Rat).SetInt64(sold.quantity))
 		r.reverseMoney(entry, sold.moneyChanges, entry.Share)
 	}
+	for _, minted := range walletAmounts(r.chargeableMoney).listChanges() {
+		r.reverseMoney(r.getEntry(reversalKey{subject: minted.account, rule: ruleMint}), []moneyChange{minted}, big.NewRat(1, 1))
+	}
 }
 
 func (t *transfer) getKey() reversalKey {
@@ -241,7 +243,7 @@ func (r *reversal) reverseMoney(entry *Reversal, moneyChanges []moneyChange, sha
 func (r *reversal) findCraftShare(source *origin) *big.Rat {
 	made, share := source.craft, new(big.Rat)
 	if made.outputQuantity.Sign() == 0 {
-		if source.deferralReason == "" && source.catalogReason == "" || r.includesRetained && r.isRetainedVendorSale(source) {
+		if source.deferralReason == "" && source.catalogReason == "" || r.retainedVendorSales[made] != nil {
 			share.SetInt64(1)
 		}
 		return share
