@@ -14,13 +14,13 @@ func TestConsoleShowsRejectionTimeAsLowerBound(t *testing.T) {
 	r, tab := startCommandRunner(t), startBrowser(t)
 	tab.loadPage(r.expectOutput(`https://\S+`, "console"))
 	tab.waitForText("Live nodes")
-	// The first closure precedes the shard's first transaction, so it has no timestamp.
-	for index, expected := range []string{"Not recorded", `At or after \d{4}-`} {
+	// The first closure precedes the shard's first transaction.
+	for index := range 2 {
 		requestID := client.NewRequestID()
 		body := &meridianv1.Request_ResolveRequest{ResolveRequest: &meridianv1.ResolveRequest{Actor: 7, RequestId: requestID}}
 		r.expectCode(r.dialRole("service"), &meridianv1.Request{Body: body}, meridianv1.Code_CODE_REQUEST_CLOSED)
 		tab.evaluateScript("location.hash = 'transaction/7/%x'", requestID)
-		tab.waitForText("Rejected.*" + expected + ".*request closed")
+		tab.waitForText(`Rejected.*At or after \d{4}-.*request closed`)
 		r.expectOutput("transaction_id", fmt.Sprint("compensate 7 --money 1=1 --ticket funds-", index))
 	}
 }
