@@ -10,10 +10,11 @@
 Evicting after every operation once the node is short of memory was rejected: consecutive IDs would each load their page again.
 
 **The fix caused a stall.** A second independent tester (a model) sent 300 reads whose IDs alternated among 31 pages. Each ID loaded its page again, even with free memory, while [the page was charged once](reads-by-item-id-stalled-a-shard.md). Others waited 1.5 to 1.9 s.
-Now a read evicts only above the memory limit, and every replica verifies and charges a page again once the read has passed 4 MiB of others. Visiting the IDs in sorted order would be faster, but the view must keep the caller's order.
-`TestReadThatAlternatesAmongPagesIsChargedForItsLoads` shows both.
+A read then evicted only above the memory limit, and was charged for a page again once it had passed 4 MiB of others. That bounded a batch, but the tester's single read of 18 accounts still took 1.3 to 1.8 s.
+So that charge is gone, and a read visits an account's IDs in ascending order, and then restores the caller's. The single read takes 0.1 to 0.2 s, and the batch delays others by 0.17 s, on a busy machine.
+`TestReadThatAlternatesAmongPagesLoadsEachOnce` shows it.
 
-**Cost.** A read whose IDs alternate among more than 4 MiB of pages verifies a page for each ID, and is charged for that.
+**Cost.** Unordered IDs are sorted. Before cluster version 8 they are not, since the order decides which of several errors a read gets, so such a read can be slow until `finalize-upgrade`.
 
 **What remains.** That read takes about half a second on a busy machine, so its first two or three attempts got code 200. A transaction or a lease command that names items in 1,000 such pages still keeps them all, since it may change them,
 and so does one filtered page of an inventory until it ends.

@@ -49,13 +49,7 @@ type verifiedPages struct {
 	hasIndex bool
 	// itemPageEnds holds the exclusive upper bounds of the pages of items, in ascending order.
 	itemPageEnds []uint64
-	// itemPageBytes is about the stored size of those pages. Beyond maxReadPageBytes a replica may evict them and load them again,
-	// so all replicas then verify them again, and the charge covers that load.
-	itemPageBytes int
 }
-
-// storedRecordBytes is about the stored size of an item without attributes.
-const storedRecordBytes = 16
 
 func (p *verifiedPages) reset() { *p = verifiedPages{itemPageEnds: p.itemPageEnds[:0]} }
 
@@ -84,21 +78,17 @@ func (a account) verifyRead(operation *command.Operation, items []*meridianv1.It
 func (a account) verifyItemPage(itemID uint64) (pageEnd uint64) {
 	verified, pageEnd := &a.economy.verifiedPages, a.getItems().FindPageEnd(paged.Key{High: itemID}).High
 	if index, isFound := slices.BinarySearch(verified.itemPageEnds, pageEnd); !isFound {
-		if verified.itemPageBytes > maxReadPageBytes && a.economy.entryVersion >= command.EntryVersion9 {
-			verified.itemPageEnds, verified.itemPageBytes, index = verified.itemPageEnds[:0], 0, 0
-		}
 		verified.itemPageEnds = slices.Insert(verified.itemPageEnds, index, pageEnd)
-		verified.itemPageBytes += a.verifyPage(a.getItems(), itemID)
+		a.verifyPage(a.getItems(), itemID)
 	}
 	return pageEnd
 }
 
-func (a account) verifyPage(tree paged.Tree, key uint64) (pageBytes int) {
+func (a account) verifyPage(tree paged.Tree, key uint64) {
 	recordCount, attributeBytes := tree.VerifyPage(paged.Key{High: key})
 	if a.economy.entryVersion >= command.EntryVersion9 {
 		a.economy.meter.Charge(recordCount*work.VerifiedRecord + attributeBytes/work.VerifiedBytesPerUnit)
 	}
-	return recordCount*storedRecordBytes + attributeBytes
 }
 
 // hashCounter returns the part of the checksum that the counter at index adds.

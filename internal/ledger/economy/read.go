@@ -85,35 +85,46 @@ func readAccount(
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
 	view.NextAfterItemId, view.LeaseVersion = 0, 0
 	read.economy.verifiedPages.reset()
-	for index := range operations {
-		operation := &operations[index]
-		if operation.Account != read.id {
-			continue
-		}
-		if read.isReadBlocked(operation) {
-			return false, errWait
-		}
-		if operation.Type.Has(command.ReadsLease) {
-			status := read.getLeaseStatus()
-			if status == sessionDraining {
-				return false, newSessionUnavailableError(read.id, read.session, status)
-			}
-			dependsOnSession = status != sessionRevoked
-		}
-		previousItemCount := len(view.Items)
-		read.addToView(operation, dependsOnSession, view)
-		read.verifyRead(operation, view.Items[previousItemCount:])
-		if err := read.economy.chargeWork(work.ExaminedRow); err != nil {
-			return false, err
-		}
-		if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
-			if err := read.addContainerState(items, dependsOnSession); err != nil {
-				return false, err
-			}
-		}
-		read.evictReadPages(view)
+	itemReads, itemReadsStart := []command.Operation(nil), len(operations)
+	// The order decides which of several errors a read gets.
+	if len(operations) > 1 && read.economy.entryVersion >= command.EntryVersion9 {
+		itemReads, itemReadsStart = findUnsortedItemReads(read.id, operations)
 	}
-	return dependsOnSession, nil
+	for index := 0; index < len(operations) && err == nil; index++ {
+		if index == itemReadsStart {
+			err, index = read.readItemsInIDOrder(itemReads, entryVersion, &dependsOnSession, view), index+len(itemReads)-1
+		} else if operations[index].Account == read.id {
+			err = read.readOperation(&operations[index], entryVersion, &dependsOnSession, view)
+		}
+	}
+	return dependsOnSession && err == nil, err
+}
+
+// readOperation adds the result of operation to view, and sets dependsOnSession if operation reads the lease.
+func (a account) readOperation(operation *command.Operation, entryVersion byte, dependsOnSession *bool, view *meridianv1.AccountView) *meridianv1.Error {
+	if a.isReadBlocked(operation) {
+		return errWait
+	}
+	if operation.Type.Has(command.ReadsLease) {
+		status := a.getLeaseStatus()
+		if status == sessionDraining {
+			return newSessionUnavailableError(a.id, a.session, status)
+		}
+		*dependsOnSession = status != sessionRevoked
+	}
+	previousItemCount := len(view.Items)
+	a.addToView(operation, *dependsOnSession, view)
+	a.verifyRead(operation, view.Items[previousItemCount:])
+	if err := a.economy.chargeWork(work.ExaminedRow); err != nil {
+		return err
+	}
+	if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
+		if err := a.addContainerState(items, *dependsOnSession); err != nil {
+			return err
+		}
+	}
+	a.evictReadPages(view)
+	return nil
 }
 
 // isReadBlocked reports whether a reserved plan may change what operation reads.

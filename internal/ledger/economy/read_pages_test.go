@@ -9,7 +9,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
-	"github.com/dovetailforge/meridian/internal/ledger/work"
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
@@ -84,20 +83,17 @@ func TestKnownIssueOneTransactionPinsAPageForEachItem(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestReadThatAlternatesAmongPagesIsChargedForItsLoads(t *testing.T) {
-	const pageCount, roundCount = 32, 10
-	s, operations := newShardWithLargePages(t, pageCount)
-	measureRead := func(limitBytes int64) (loadedBytes int64, usedUnits int) {
-		s.Economy = openEconomy(t, s.memory, allSlots, limitBytes)
-		s.mustRead(newRead(slices.Repeat(operations, roundCount)...))
-		return s.CountLoadedBytes(), s.meter.GetUsedUnits()
+func TestReadThatAlternatesAmongPagesLoadsEachOnce(t *testing.T) {
+	const pageCount, roundCount, maxLoadedBytes = 32, 10, 2 * 32 * paged.PageCapacity * pageAttributeBytes
+	s, present := newShardWithLargePages(t, pageCount)
+	present = slices.Repeat(present, roundCount)
+	absent := command.Operation{Type: command.OperationReadItem, Account: alice, Item: 1}
+	s.Economy = openEconomy(t, s.memory, allSlots, 1<<20)
+	items := s.mustRead(newRead(slices.Insert(slices.Clone(present), pageCount/2, absent)...)).Items
+	if !slices.EqualFunc(items, present, func(item *meridianv1.Item, read command.Operation) bool { return item.Id == read.Item }) {
+		t.Errorf("the view has %d items, expected the %d present ones in the order of the request", len(items), len(present))
 	}
-	smallLoadedBytes, smallUnits := measureRead(1 << 20)
-	largeLoadedBytes, largeUnits := measureRead(1 << 30)
-	if smallUnits != largeUnits || int64(smallUnits)*work.VerifiedBytesPerUnit < smallLoadedBytes {
-		t.Errorf("%d units for %d loaded bytes, and %d units with enough memory, expected equal charges that cover the loads", smallUnits, smallLoadedBytes, largeUnits)
-	}
-	if maxBytes := int64(2 * pageCount * paged.PageCapacity * pageAttributeBytes); largeLoadedBytes > maxBytes {
-		t.Errorf("the read loaded %d bytes with enough memory, expected at most %d", largeLoadedBytes, maxBytes)
+	if s.CountLoadedBytes() > maxLoadedBytes {
+		t.Errorf("the read loaded %d bytes, expected at most %d", s.CountLoadedBytes(), maxLoadedBytes)
 	}
 }
