@@ -134,7 +134,7 @@
   expected_violation: "checker: "
   target: ledger
   file: internal/ledger/economy/read.go
-  original: "if read.isReadBlocked(operation) {"
+  original: "if a.isReadBlocked(operation) {"
   mutated: "if false {"
 - name: contents-version-skips-ancestors
   expected_violation: "with different contents"
