@@ -155,17 +155,27 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	default:
 		listing, err = s.History.List(selection)
 	}
-	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
-		// An import precedes all other records of its items.
+	if err == nil && request.operation == operationListItem && mayCoverImport(listing) && s.Slots.Contains(command.ItemSlot(request.key)) {
 		var imported itemImport
 		imported, err = s.findImport(request.key)
-		if found := imported.entry; found.Body != nil && found.Compare(request.before) < 0 && found.Timestamp >= request.minTimestamp &&
+		if found := imported.entry; found.Body != nil && isInListedRange(found.Position, request.before, listing.Next) && found.Timestamp >= request.minTimestamp &&
 			(request.kind == "" || found.GetKind() == request.kind) {
 			listing.Entries = append(listing.Entries, found)
 		}
 	}
 	reply.entries, reply.next = listing.Entries, listing.Next
 	return err
+}
+
+// mayCoverImport reports whether the range of an item's listing reaches below its records, all of which the import precedes. One that
+// has ended early, as before the archive, may reach below the import too.
+func mayCoverImport(listing history.Listing) bool {
+	return listing.Next == nil || len(listing.Entries) == 0 || listing.Next.Compare(listing.Entries[len(listing.Entries)-1].Position) < 0
+}
+
+// isInListedRange reports whether position belongs to the listing of the records that precede before, and that continues at next.
+func isInListedRange(position, before history.Position, next *history.Position) bool {
+	return position.Compare(before) < 0 && (next == nil || position.Compare(*next) >= 0)
 }
 
 // chooseFilter returns the index of a list operation, and the function that selects and trims its records.

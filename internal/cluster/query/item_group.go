@@ -49,7 +49,7 @@ func (s *Source) addImports(itemIDs []uint64, before history.Position, reply *sh
 			continue
 		}
 		count, _ = slices.BinarySearch(itemIDs, found.firstItemID+found.itemCount)
-		if found.entry.Compare(before) >= 0 || reply.next != nil && found.entry.Compare(*reply.next) < 0 {
+		if !isInListedRange(found.entry.Position, before, reply.next) {
 			continue
 		}
 		record, err := new(history.Decoder).Decode(found.entry)
