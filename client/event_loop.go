@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
@@ -115,7 +117,11 @@ func (l *loopLink) flushQueue() {
 func (l *loopLink) HandleWritable() {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if !l.connection.IsCongested() && l.client.writeBatch(l.link) != nil {
+	if l.connection.IsCongested() {
+		return
+	}
+	// The loop notices a reset itself, after the input that precedes it. That may be the refusal of the credential.
+	if err := l.client.writeBatch(l.link); err != nil && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
 		l.connection.Close()
 	}
 }

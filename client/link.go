@@ -211,8 +211,8 @@ func (c *Client) runLink(target *link) {
 		if target.lifetime.Err() != nil {
 			return
 		}
-		if err := c.writeBatch(target); err != nil {
-			c.dropLink(target, err)
+		// The reader drops the link, after the input that precedes the error. That may be the refusal of the credential.
+		if c.writeBatch(target) != nil {
 			return
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -79,5 +81,31 @@ func TestRefusalThatEndsAStreamIsReportedIfNoDialSucceeds(t *testing.T) {
 		if code := meridianv1.Code(d.expectEvent("revoked").Code); code != codeUnauthenticated {
 			t.Errorf("the session ended with %v, expected %v", code, codeUnauthenticated)
 		}
+	})
+}
+
+// The client is paused within a write while the node resets the connection. When it resumes, that write fails at once.
+func TestRefusalIsReadAfterAWriteHasFailed(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		const codeUnauthenticated, largeRequestCount, emptyFrameCount = meridianv1.Code_CODE_UNAUTHENTICATED, 16, 1000
+		c := startScriptedCluster(t, 1)
+		d, node := c.connectDriver(tested, clientOptions{RequestTimeoutMs: longTimeoutMs}), c.nodes[0]
+		call, first := d.submitRequest(newGrant(player)), c.receiveAttempt()
+		node.readMutex.Lock()
+		defer node.readMutex.Unlock()
+		for range largeRequestCount {
+			d.queueLargeRequest(1 << 20)
+		}
+		d.runCommand(message{Name: "flush"})
+		// No event shows that the write is blocked. If it is not, the test only checks less.
+		time.Sleep(200 * time.Millisecond)
+		requireNoError(t, d.process.Signal(syscall.SIGSTOP))
+		node.setAuthority(startScriptedCluster(t, 0).authority)
+		// They delay the reader. One write takes few packets, which all arrive before the reset.
+		_, _ = first.connection.Write(make([]byte, 4*emptyFrameCount))
+		sendResponse(first.stream, &meridianv1.Response{Error: &meridianv1.Error{Code: codeUnauthenticated}})
+		node.closeConnections()
+		requireNoError(t, d.process.Signal(syscall.SIGCONT))
+		call.expectResult(unknown, codeUnauthenticated)
 	})
 }

@@ -183,26 +183,39 @@ TEST(Client, ReportsTheRefusalOfAKindThatIsNotUtf8) {
   EXPECT_EQ(result.get_code(), v1::CODE_INVALID_ARGUMENT);
 }
 
-TEST(Session, ReplacesTheNotificationsBeyondItsLimitWithAGap) {
+// Sets has_node_gap if the node reported a gap for the account, as after a change of leader, which may replace a notification.
+void check_overflow_gaps(std::uint64_t account, bool& has_node_gap) {
   const auto instance = create_client(make_options("instance")), service = create_client(make_options("service"));
-  const std::uint64_t account = first_account + 9;
   std::string events;
+  const auto record_gap = [&](const Gap& gap) {
+    if (gap.ranges.size() == 1 && gap.ranges[0].first() == 0 && gap.ranges[0].last() == (1 << 14) - 1) {
+      events += gap.contains(account) ? "G" : "?";
+    } else if (gap.contains(account)) {
+      has_node_gap = true;
+    }
+  };
   const std::unique_ptr<Session> session =
-      open_session(*instance, {.location = first_account + 10,
+      open_session(*instance, {.location = account + 1,
                                .on_lease_lost = [&](const v1::Lease&) { events += "L"; },
                                .on_notification = [&](const v1::Notification&) { events += "N"; },
-                               .on_gap = [&](const Gap& gap) { events += gap.contains(account) ? "G" : "?"; },
+                               .on_gap = record_gap,
                                .max_queued_notification_count = 0});
   ASSERT_TRUE(session);
   const std::uint64_t epoch = session->call(make_checkout(account, {})).response->action().epoch();
   ASSERT_TRUE(service->call(make_grant(account)).is_committed());
-  run_until(*instance, [&] { return !events.empty(); });
+  run_until(*instance, [&] { return !events.empty() || has_node_gap; });
   const auto other = create_client(make_options("instance"));
-  ASSERT_TRUE(open_session(*other, {.location = first_account + 11})
-                  ->call(make_checkout(account, {.replace_epoch = epoch}))
-                  .is_committed());
-  run_until(*instance, [&] { return events.size() >= 3; });
+  ASSERT_TRUE(
+      open_session(*other, {.location = account + 2})->call(make_checkout(account, {.replace_epoch = epoch})).is_committed());
+  run_until(*instance, [&] { return events.size() >= 3 || has_node_gap; });
+  if (has_node_gap) return;
   EXPECT_EQ(events, "GLG");
+}
+
+TEST(Session, ReplacesTheNotificationsBeyondItsLimitWithAGap) {
+  bool has_node_gap = true;
+  for (std::uint64_t account = first_account + 100; std::exchange(has_node_gap, false); account += 3)
+    check_overflow_gaps(account, has_node_gap);
 }
 
 TEST(Session, IsRenewedDuringALongTick) {

@@ -248,7 +248,10 @@ struct Connection::State : std::enable_shared_from_this<State> {
     for (const int shift : {24, 16, 8, 0}) output += static_cast<char>(payload.size() >> shift);
     output += payload;
     is_writing = true;
-    asio::async_write(stream, asio::buffer(output), continue_with([this](std::size_t) { finish_write(); }));
+    // After an error, the read fails the connection once it has the earlier input. That may be the refusal of the credential.
+    asio::async_write(stream, asio::buffer(output), [self = shared_from_this()](asio::error_code error, std::size_t) {
+      if (!error && self->listener) self->finish_write();
+    });
   }
 
   void finish_write() {

@@ -140,19 +140,31 @@ namespace Meridian.Conformance
 
         private void TestGapReplacesNotificationsBeyondTheLimit()
         {
+            for (ulong firstAccount = _firstAccount + 100; !CheckOverflowGap(firstAccount);) firstAccount += 2;
+        }
+
+        // Returns false if the node reported a gap for the account, as after a change of leader, which may replace the notification.
+        private bool CheckOverflowGap(ulong account)
+        {
             using Client instance = new(LoadCredentials("instance")), service = new(LoadCredentials("service"));
-            (ulong account, string events) = (_firstAccount + 3, "");
+            (string events, bool hasNodeGap) = ("", false);
             Session session = instance.OpenSessionAsync(new SessionOptions
             {
-                Location = _firstAccount + 4,
+                Location = account + 1,
                 OnNotification = _ => events += "N",
-                OnGap = gap => events += gap.Contains(account) ? "G" : "?",
+                OnGap = gap =>
+                {
+                    if (gap.Ranges.Count == 1 && gap.Ranges[0] is { First: 0, Last: (1 << 14) - 1 }) events += gap.Contains(account) ? "G" : "?";
+                    else hasNodeGap |= gap.Contains(account);
+                },
                 MaxQueuedNotificationCount = 0,
             }).Result;
             session.CallAsync(Requests.MakeCheckout(account, new())).Result.RequireCommit();
             service.CallAsync(MakeGrant(account)).Result.RequireCommit();
-            RunUntil(instance, () => events.Length > 0);
+            RunUntil(instance, () => events.Length > 0 || hasNodeGap);
+            if (hasNodeGap) return false;
             ExpectEqual((events, session.CloseAsync().Result.Outcome, session.IsLive), ("G", Outcome.Committed, false));
+            return true;
         }
     }
 }

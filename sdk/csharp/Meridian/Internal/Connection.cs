@@ -240,6 +240,18 @@ namespace Meridian.Internal
                 _owner._unreportedBytes += byteCount;
                 return byteCount;
             }
+
+            public override void Write(byte[] buffer, int offset, int size)
+            {
+                try
+                {
+                    base.Write(buffer, offset, size);
+                }
+                catch (IOException)
+                {
+                    // The reader fails the connection once it has the earlier input. That may be the refusal of the credential.
+                }
+            }
         }
     }
 }
