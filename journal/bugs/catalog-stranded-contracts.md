@@ -12,7 +12,9 @@
 present catalog forbids no longer burns its inputs, and stores them on the contract. An acceptance stores the contract's ID on the package. The exemption is the attributes of the item's entry for its contents version, so the existing code
 ends it when the contents change or the item leaves. The ledger knows the steps by their kinds, which all three SDKs and their earlier releases send, so no builder changed.
 
-- **No way around the catalog.** Whatever a forged step achieves, the same instance could have done without it: mint the outputs when the catalog allowed them, or leave the goods in the escrow, which it must be allowed to draw on in both steps.
+- **Forged steps.** A forged job mints only what the catalog allowed at its start. A forged package gains nothing: the instance could have left the goods in the escrow, which it must be allowed to draw on in both steps.
+  An independent tester (a model) noted that a start is not charged for its outputs, so an instance can register more than its quota would have let it mint before a stricter catalog. Each delivery is still within its sender's scope and quota.
+  Charging the start too was rejected: it would count each job twice, and refuse the starts of a game whose service delivers the jobs.
   A delivery's move must be its first operation, since an earlier one could fill the package, and the package must be one unit, since a merge into it changes no contents.
 - **Only the contract's shard knows a job's exemption**, so it checks the delivery's mints for the other shards. Shards switch versions at different times. With a rule by each shard's own entry, a new shard would have left that check to an old one, which does not make it.
   So the coordinator sets a flag in the command, and the others follow that.
@@ -36,6 +38,6 @@ These options were rejected:
 | Let any unopened container pass, which needs no new state | A container of bound loot from a wreck is unopened too, and could then be passed on for ever |
 | Execute a contract's last step under the catalog of its previous step | This would cover jobs too. Each shard would have to keep old catalogs, and the courier's shard would need the escrow's vote before its own |
 
-**Tests.** `TestStricterCatalogStrandsNoContract` on real nodes. `TestJobMintsExactlyTheOutputsThatItsStartAllowed`, `TestCourierDeliversOnlyTheUnchangedPackageOfItsContract` and `TestPackageFromALeasedAccountHasNoExemption` forge steps,
+**Tests.** `TestStricterCatalogStrandsNoContract` and `TestRestoreKeepsTheExemptionsOfContracts` on real nodes. `TestJobMintsExactlyTheOutputsThatItsStartAllowed`, `TestCourierDeliversOnlyTheUnchangedPackageOfItsContract` and `TestPackageFromALeasedAccountHasNoExemption` forge steps,
 and `TestShardsOfAJobAgreeAcrossEntryVersions` crosses the switch. A quarter of the simulator's seeds have contracts, which the checker judges. Of 150 such seeds none failed, and it catches two planted bugs.
 The conformance tests require the same requests of all three SDKs. `TestKnownIssueCatalogBlocksAContractFromBeforeTheUpgrade` shows what remains.

@@ -18,8 +18,9 @@ import (
 //   - The acceptance of a courier contract stores the contract's ID on the package that it takes from the escrow. A delivery
 //     that requires that contract may send the package on.
 //
-// An instance can forge each of these steps, and gains nothing. It could have minted the outputs at the start, or have left
-// the goods in the escrow, which may send them to any account.
+// An instance can forge each of these steps. It could as well have left the goods in the escrow, which may send them to any
+// account. A forged job has only outputs that the catalog allowed at its start, and its delivery is subject to the scope and the
+// quota of its sender. The start is not, so its outputs may exceed what its own sender could have minted then.
 //
 // An exemption is the attributes of the item's entry at contentsKey, so it ends once the item's contents change, or the item
 // leaves the account.

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"os/exec"
 	"testing"
 	"time"
 
@@ -50,4 +51,24 @@ func TestStricterCatalogStrandsNoContract(t *testing.T) {
 	s.expectCode(issuer.session, newMove(issuer.Party, accepted.Terms.Shipment.PackageID, getTopLevel(courier.Party)), meridianv1.Code_CODE_NOT_TRANSFERABLE)
 	craft := client.Craft{Outputs: []client.Stack{{Type: s.commodity, Quantity: 21}}}
 	s.expectCode(owner.session, s.getRequest(contract.NewJobStart(owner.Party, escrow, craft, deadline)), meridianv1.Code_CODE_STACK_LIMIT_EXCEEDED)
+}
+
+func TestRestoreKeepsTheExemptionsOfContracts(t *testing.T) {
+	s := startCatalogScenario(t)
+	issuer, courier, owner := s.createPlayer(100), s.createPlayer(100), s.createPlayer(0)
+	accepted := s.acceptShipment(courier, s.offerShipment(issuer, s.createEscrow(), time.Now().Add(time.Hour)))
+	deliveries := []*meridianv1.Request{s.newDelivery(courier, accepted), s.startFinishedJob(owner, 50)()}
+	s.publishRules(1, &meridianv1.ItemTypeRule{Type: s.commodity, MaxStack: 20, Transferable: new(false)})
+	location := t.TempDir()
+	if output, err := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "backup", location, "--cluster-dir", s.cluster.Directory()).CombinedOutput(); err != nil {
+		t.Fatalf("backup: %v: %s", err, output)
+	}
+	s.requireNoError(s.cluster.Stop())
+
+	restored := newScenario(t, clustertest.Start(t, localcluster.Options{RestoreArguments: []string{location, "--old-cluster-dead"}}), true)
+	for _, delivery := range deliveries {
+		delivery.GetAction().Leases = nil // A restore ends all sessions, so a service sends it.
+		restored.commit(restored.service, delivery)
+	}
+	restored.expectCode(restored.service, newMove(client.Party{Account: issuer.Account}, accepted.Terms.Shipment.PackageID, getTopLevel(courier.Party)), meridianv1.Code_CODE_NOT_TRANSFERABLE)
 }
