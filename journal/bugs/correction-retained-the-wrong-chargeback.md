@@ -20,7 +20,9 @@ and it also minted a delivered job's contract again. Only a selected mint is cer
 A sale to a vendor is retained, with its past, only if the earlier plans took all that this needs. Comparing only its price was tried first, and failed where the same wallet also got a refund for the goods.
 `checkLegacyChargebackExplainsNoDeferredCraft` fails without this, and `checkLegacyVendorChargebackIsRetained` with the first try.
 
-**Limit.** The earlier plans' records do not say what they were for, so doubt goes to the player. Beside a craft, or if those plans took less than the deferred mint, a chargeback that became due later can count as made. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
+A plain mint now counts by its own time, for which the trace keeps each one: `checkLegacyVendorChargebackOffsetsNoLaterMint` failed without that.
+
+**Limit.** The earlier plans' records do not say what they were for, so doubt goes to the player. Beside a craft, or if those plans took less than the deferred mint, the chargeback of an earlier sale that became due only later can count as made: `TestKnownIssueLegacyChargebackOfACraftHidesALaterChargeback`. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
 
 **Cost.** One more pass over the reversals of a plan.
 

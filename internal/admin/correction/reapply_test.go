@@ -2,11 +2,14 @@ package correction
 
 import (
 	"encoding/json"
+	"fmt"
+	"testing"
 	"time"
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/tickets"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // newLegacyCorrection starts a correction of account with the metadata of release 57a4dd7e.
@@ -93,6 +96,34 @@ func checkLegacyVendorChargebackIsRetained(c *testCase) {
 	c.call(c.newLegacyCorrection(c.second).BurnMoney(c.second, 1, 300).Request())
 	c.applyCompletely()
 	c.expectState("0/10001 0/10000 0/10000")
+}
+
+// chargeVendorSaleByLegacyPlan leaves c.first 1 of the price of a sale that the present rules defer.
+func (c *testCase) chargeVendorSaleByLegacyPlan() {
+	vendorSale := newTransaction(c.first, "vendor").BurnStack(c.first, c.mintStack(c.first, c.ship, 1, 0)).BurnStack(c.first, c.mintFaultyOre(c.first, 999))
+	c.call(vendorSale.MintMoney(c.first, 1, 1000).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 999).Request())
+}
+
+func checkLegacyVendorChargebackOffsetsNoLaterMint(c *testCase) {
+	c.chargeVendorSaleByLegacyPlan()
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 300).Request())
+	c.applyCompletely()
+	c.expectState("0/10001 0/10000 0/10000")
+}
+
+// The legacy plan did not reverse the earlier sale, as if its units had been in an open exchange.
+func TestKnownIssueLegacyChargebackOfACraftHidesALaterChargeback(t *testing.T) {
+	c := newTestCase(t, startWorld(t), 10)
+	expectedBalance := c.getBalance(c.first) + 1
+	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
+	c.chargeVendorSaleByLegacyPlan()
+	c.applyCompletely()
+	var violation error
+	if balance := c.getBalance(c.first); balance != expectedBalance {
+		violation = fmt.Errorf("the seller has %d after the correction, expected %d", balance, expectedBalance)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // The legacy plan has taken 700 and refunded 300 in one change of the wallet.

@@ -10,6 +10,12 @@ import (
 // A deferral means that nothing more is done. What a correction with the same selection has done to units or money that are deferred
 // now, by later rules or for another ticket, is retained: the plan neither mints them again nor takes back what was returned for them.
 
+// timedMoneyChange is a moneyChange with the timestamp of its transaction.
+type timedMoneyChange struct {
+	moneyChange
+	timestamp int64
+}
+
 // hasLegacyCorrection reports whether a plan with rule version 0 and the same selection, from timestamp or later, has corrected account.
 func (t *trace) hasLegacyCorrection(account uint64, timestamp int64) bool {
 	return t.corrections[account] != nil && t.corrections[account].legacyPlanTimestamp >= timestamp
@@ -137,16 +143,24 @@ func (r *reversal) computeLegacyChargebacks(wallets walletAmounts) (taken, unexp
 		}
 		unexplained[wallet] = new(big.Int).Set(total)
 	}
+	addReversal := func(wallet walletKey, timestamp int64, change *big.Int) {
+		if taken[wallet] == nil || !r.hasLegacyCorrection(wallet.account, timestamp) {
+			return
+		}
+		if unexplained[wallet].Add(unexplained[wallet], change); change.Sign() > 0 {
+			taken[wallet].Add(taken[wallet], change)
+		}
+	}
 	for key, entry := range r.entries {
 		for _, adjustment := range entry.Adjustments {
-			wallet, change := walletKey{uint64(adjustment.Account), adjustment.Currency}, adjustment.Change.Num()
-			if taken[wallet] == nil || adjustment.ItemType != 0 || !r.hasLegacyCorrection(wallet.account, key.position.timestamp) {
-				continue
-			}
-			if unexplained[wallet].Add(unexplained[wallet], change); change.Sign() > 0 {
-				taken[wallet].Add(taken[wallet], change)
+			// An entry with ruleMint sums the mints of all times.
+			if adjustment.ItemType == 0 && key.rule != ruleMint {
+				addReversal(walletKey{uint64(adjustment.Account), adjustment.Currency}, key.position.timestamp, adjustment.Change.Num())
 			}
 		}
+	}
+	for _, minted := range r.chargeableMints {
+		addReversal(minted.walletKey, minted.timestamp, new(big.Int).Neg(minted.amount))
 	}
 	return taken, unexplained
 }

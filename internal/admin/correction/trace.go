@@ -118,6 +118,8 @@ type trace struct {
 	// mintedMoney has the total of the faulty mints of each currency. chargeableMoney has those that are neither deferred nor a craft's.
 	mintedMoney     map[uint32]*big.Int
 	chargeableMoney map[walletKey]*big.Int
+	// chargeableMints has the changes that add up to chargeableMoney.
+	chargeableMints []timedMoneyChange
 	deferredMoney   []deferredMint
 	// consumingKinds has the units that each kind of transaction has consumed.
 	consumingKinds map[string]*big.Int

@@ -209,6 +209,7 @@ func (e *stackEdit) recordFaultyMoney() {
 	}
 	for _, change := range e.terms.moneyChanges {
 		if isFree[change.currency] {
+			t.chargeableMints = append(t.chargeableMints, timedMoneyChange{change, e.record.Timestamp})
 			total := getOrCreate(t.chargeableMoney, change.walletKey)
 			total.Add(total, change.amount)
 		}
