@@ -119,6 +119,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Account storage](design/account-storage.md)
 - [A cursor for provenance](design/provenance.md)
 - [One lifecycle for a replica](design/replica-lifecycle.md)
+- [Which limits of the replication can be removed](design/limits-of-replication.md)
 
 ### The economy
 
@@ -134,6 +135,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Containing a faulty instance or a cheat](design/containment.md)
 - [A catalog of item types and currencies](design/item-catalog.md)
 - [Undoing a faulty build](design/corrections.md)
+- [Limits of the rules that stay](design/limits-of-the-rules.md)
 
 ### Operations
 
@@ -158,6 +160,8 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Nodes at new addresses, and containers](design/moving-nodes.md)
 - [The console: outages, complete lists and supply over time](design/console.md)
 - [Faults at the edges of operation](design/operating-faults.md)
+- [Which limits of backups and archives break a promise](design/limits-of-backups.md)
+- [What credentials, request IDs and budgets cannot do](design/limits-of-security.md)
 
 ### Verification
 
@@ -165,6 +169,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Checking rules that the first release did not have](design/checker-upgrades.md)
 - [The deterministic simulator](design/simulator.md)
 - [The load generator](design/benchmark.md)
+- [Three SDKs with one behaviour](design/sdk-conformance.md)
 
 ## Measurements
 
@@ -217,6 +222,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A search by time read the archive page by page](bugs/archive-search.md)
 - [Reads of several shards never succeeded over slow links](bugs/attempts-over-slow-links.md)
 - [An audit failed across a merge and a split](bugs/audit-across-a-merge-and-a-split.md)
+- [An audit failed when its node stopped](bugs/audit-lost-its-node.md)
 - [Audits waited for the whole backlog of another credential](bugs/audit-queue-without-shares.md)
 - [A damaged log record on the leader stopped the continuous backup](bugs/backup-and-damaged-log.md)
 - [One isolated node stopped every backup](bugs/backup-and-isolated-node.md)
@@ -266,8 +272,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Manifests in cold storage stop the retention](bugs/cold-manifests-stop-retention.md)
 - [Three commands failed on a slow link or a restart](bugs/commands-on-a-slow-link.md)
 - [A refused conditional write discarded a base, or ended the follower](bugs/conditional-write-conflicts.md)
-- [Calls wait over 2 s beside a congested node (open)](bugs/congested-node-waits-longer.md)
-- [Consecutive large reads time out if every link is slow (open)](bugs/consecutive-large-transfers.md)
+- [Calls waited over 2 s beside a congested node](bugs/congested-node-waits-longer.md)
+- [Consecutive large reads timed out if every link was slow](bugs/consecutive-large-transfers.md)
 - [The console said that a book had never had an order](bugs/console-book-without-order.md)
 - [The console failed on a closure, or showed a wrong time for it](bugs/console-closure-without-time.md)
 - [Six faults of the console](bugs/console-filters-and-navigation.md)
@@ -276,6 +282,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Wrong answers of the console and the status](bugs/console-wrong-answers.md)
 - [The group of a setgid directory could not read a continuous backup](bugs/continuous-backup-ignored-setgid.md)
 - [Contracts that could start but never complete](bugs/contract-step-limits.md)
+- [The C++ and C# SDKs changed the times of a contract](bugs/contract-times-were-rounded.md)
 - [Where the documents of a3c38c8 contradicted each other](bugs/contradictions-in-the-docs.md)
 - [An increment stored during a read outage continued an ended chain](bugs/control-increment-continued-ended-chain.md)
 - [A copy of a directory took a failed probe for a stopped original](bugs/copy-evicted-original-after-failed-probe.md)
@@ -294,6 +301,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A list of kinds with a space silently omitted faulty mints](bugs/correction-misread-kind-lists.md)
 - [A correction missed a ticket from before its start](bugs/correction-missed-earlier-ticket.md)
 - [A correction priced a ship like a unit of ore](bugs/correction-priced-a-ship-as-ore.md)
+- [A correction retained the wrong part of an earlier chargeback](bugs/correction-retained-the-wrong-chargeback.md)
 - [A repeated apply made another ticket reverse a shared craft](bugs/correction-reversed-a-shared-craft.md)
 - [A correction burned 999 of a job's 1,000 outputs, and restored nothing](bugs/correction-rounded-a-job-to-nothing.md)
 - [Two corrections charged back one vendor's payment twice](bugs/correction-tickets-shared-payment.md)
@@ -324,6 +332,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A delayed copy of a revocation ended a later session](bugs/delayed-revocation.md)
 - [A delayed copy of a request undid a later one](bugs/delayed-topology-requests.md)
 - [A deleted segment of the write-ahead log stopped the node](bugs/deleted-log-segment.md)
+- [The quantities of `inspect descendants` exceeded the item](bugs/descendants-exceeded-the-item.md)
 - [The descendants of an item named another action's item](bugs/descendants-of-a-shared-id.md)
 - [Detours turned a short outage into a collapse](bugs/detours-under-congestion.md)
 - [A disk lost in a cluster's first second](bugs/disk-loss-during-formation.md)
@@ -346,11 +355,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Payables of 0 stopped settlement](bugs/empty-payables.md)
 - [An empty replica hid the log of a removed one](bugs/empty-replica-hid-a-removed-log.md)
 - [The C++ and C# SDKs waited half as long as documented](bugs/engine-sdks-halved-timeouts.md)
+- [The C++ and C# SDKs lacked the fixes for host names](bugs/engine-sdks-host-names.md)
 - [The C++ and C# SDKs kept a silent connection while their other node was down](bugs/engine-sdks-kept-silent-connection.md)
+- [The C++ and C# SDKs lacked five more rules of the Go SDK](bugs/engine-sdks-lacked-later-fixes.md)
 - [The C++ and C# SDKs returned to their node during a large read](bugs/engine-sdks-moved-during-large-transfer.md)
 - [The C++ and C# SDKs never left a slow link](bugs/engine-sdks-stayed-on-slow-link.md)
 - [A scope that allowed contracts also allowed the checkout of their escrow](bugs/escrow-in-scope.md)
 - [The Go examples failed after the documented catalog](bugs/examples-failed-with-example-catalog.md)
+- [The examples missed a lease that had ended within a gap](bugs/examples-missed-ended-lease.md)
 - [An exchange near the item limit could be offered, but not accepted](bugs/exchange-item-limit.md)
 - [One stack served two requests of an exchange](bugs/exchange-repeated-stack.md)
 - [An exchange took what was inside a requested stack](bugs/exchange-takes-cargo.md)
@@ -364,10 +376,12 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A resumed export judged a file by its appearance](bugs/export-resume-asks-the-cluster.md)
 - [A resumed export erased text that had been added to the file](bugs/export-resume-erased-added-text.md)
 - [A following export waited for a timestamp in the future](bugs/export-resume-future-timestamp.md)
+- [A resumed export kept a valid line that was not the cluster's](bugs/export-resume-kept-a-wrong-record.md)
 - [A resumed export refused damage in its last synced page](bugs/export-resume-last-synced-page.md)
 - [A resumed export was slow on, or refused, its own damage](bugs/export-resume-refused-own-damage.md)
 - [A resumed export refused a large file whose JSON had spaces](bugs/export-resume-refused-white-space.md)
 - [Resuming an export](bugs/export-resume.md)
+- [A finite export counted its wait for a permit as a failure](bugs/export-retry-deadline.md)
 - [A resumed export truncated a large archive](bugs/export-truncated-a-large-archive.md)
 - [A node went on after a failed fsync in a split, a merge or a backup](bugs/failed-fsync-in-resharding-was-skipped.md)
 - [A failed fsync of `topology` or `lineages` was only logged](bugs/failed-fsync-of-node-files.md)
@@ -417,6 +431,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A full disk with the longest log](bugs/full-disk-with-the-longest-log.md)
 - [Full disks kept the history that the archive had](bugs/full-disks-kept-archived-history.md)
 - [Full send buffers hid the progress of HTTP and gRPC readers](bugs/full-send-buffers-hid-slow-readers.md)
+- [A future-dated request in an unrepaired gap executed twice](bugs/future-request-id-in-a-gap.md)
 - [A repeat of a future-dated request ID blocked its shard](bugs/future-request-ids.md)
 - [Each Open forgot the gap of an index](bugs/gap-forgotten-at-each-open.md)
 - [An idle channel handed an action to a shard that was long lost](bugs/handoff-to-lost-shard.md)
@@ -448,10 +463,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Large moves had no memory budget](bugs/large-move-budget.md)
 - [A credential's only large move starved](bugs/large-move-starved.md)
 - [Large moves through several nodes exceed the memory limit](bugs/large-moves-exceed-memory-limit.md)
+- [A large query waited behind its credential's flood](bugs/large-query-behind-its-credential.md)
 - [The SDK could not connect with the largest tokens](bugs/large-scope-token-unusable.md)
 - [One failed read made a complete backup exit with an error](bugs/last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](bugs/last-node-refused-its-log.md)
-- [The later of two contract steps gets the code of its own account (open)](bugs/late-contract-step.md)
+- [The later of two contract steps gets the code of its own account](bugs/late-contract-step.md)
 - [A replica kept archived segments for 45 s (refuted)](bugs/late-deletion-of-archived-segments.md)
 - [A read that failed after 30 s was not repeated](bugs/late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](bugs/late-handoff-with-many-shards.md)
@@ -484,6 +500,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A missing history directory stopped the node](bugs/missing-history-directory.md)
 - [A missing history file passed the scrub and stopped the node](bugs/missing-history-file.md)
 - [A missing oldest segment was taken for an archived one](bugs/missing-oldest-segment.md)
+- [Mono 6.8 hangs on some returns from Main (no fault of the SDK)](bugs/mono-hangs-at-exit.md)
 - [The monotonic clock followed a system clock after the year 2157](bugs/monotonic-clock-after-2157.md)
 - [A mount point became the redundant archive](bugs/mount-point-became-the-archive.md)
 - [A full, hung or damaged disk blocked moves](bugs/moves-blocked-by-disks.md)
@@ -494,13 +511,15 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Commands never tried the ninth IP address of a host name](bugs/ninth-address.md)
 - [Two operators revoked each other](bugs/no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](bugs/object-store-timeouts.md)
+- [A clock or a log index let an obsolete history win](bugs/obsolete-history-won.md)
 - [Zero-padded flags were octal](bugs/octal-flags.md)
-- [A backup of 57a4dd7e nodes revives a locked-out credential (open)](bugs/old-backup-revives-locked-out-credential.md)
+- [A backup of 57a4dd7e nodes revived a locked-out credential](bugs/old-backup-revives-locked-out-credential.md)
 - [An old disk after a promotion lost acknowledged actions](bugs/old-disk-after-promotion.md)
 - [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
 - [One start of the previous release destroyed upgraded replicas](bugs/old-release-destroyed-upgraded-replicas.md)
 - [One late renewal delayed the expiry of other sessions](bugs/one-late-renewal-delays-expiry.md)
 - [One node's monotonic clock moved the time of all nodes](bugs/one-monotonic-clock-moved-all-nodes.md)
+- [One read kept thousands of pages in memory](bugs/one-read-loaded-thousands-of-pages.md)
 - [Large reads failed behind a one-way firewall rule](bugs/one-way-firewall.md)
 - [The default memory limit evicted online players](bugs/online-players-evicted-by-default.md)
 - [The only intact replica could not catch up](bugs/only-intact-replica-lagged.md)
@@ -510,15 +529,19 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A move that waited for a lost shard held a healthy shard's move budget](bugs/outage-held-move-budget.md)
 - [A node was ready while its outgoing voter lacked most of its log](bugs/outgoing-voter-was-ready.md)
 - [A follower's own checkpoint used the reserve of a full disk](bugs/own-checkpoint-used-the-reserve.md)
+- [An issuer could not accept their own exchange, and a closure had an old timestamp](bugs/own-exchange-and-old-closure.md)
 - [A page skipped the segments that were copied back](bugs/page-skipped-fetched-segments.md)
 - [A page of history skipped records during an outage of the archive](bugs/page-skipped-records-in-an-outage.md)
+- [Pages of the history skipped the records of an index that awaited its check](bugs/pages-skipped-an-unchecked-index.md)
 - [A restart of the time servers accepted a step of the clocks](bugs/partial-restart-accepted-a-clock-step.md)
 - [`status` called a partly sealed cluster sealed](bugs/partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](bugs/participant-of-lost-book.md)
 - [A partitioned drained node ended the chain after 3 s](bugs/partitioned-drained-node-left-a-gap.md)
 - [Each failed manifest left a whole base in the store](bugs/parts-of-a-failed-base.md)
+- [A paused backup could stop a shard that was short of memory](bugs/paused-backup-prolonged-memory-pressure.md)
 - [A peer accepted the original of a copied node](bugs/peer-accepted-superseded-original.md)
 - [An instance's copy joined a service's pending action](bugs/pending-beside-a-stored-result.md)
+- [Players' deposits to large offline accounts had no window](bugs/players-deposits-had-no-window.md)
 - [The feed accepted a position of an abandoned restore](bugs/position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](bugs/position-of-unrelated-cluster.md)
 - [Probes kept an unreadable snapshot's upload alive](bugs/probes-kept-a-broken-upload.md)
@@ -538,11 +561,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Requests and responses waited longer than documented](bugs/queue-and-linger-times.md)
 - [Mints that waited in a queue exceeded a quota](bugs/queued-mints-exceeded-a-quota.md)
 - [A mint in a queued large move left the quota's window early](bugs/queued-move-doubles-quota.md)
+- [A mint quota counted admissions, not commits](bugs/quota-counted-admissions.md)
 - [A wrong rack could not be corrected after a restart of the first node](bugs/rack-correction-was-blocked.md)
 - [The loss of a rack during a move](bugs/rack-loss-during-move.md)
 - [A read error left eight runs of an index unmerged](bugs/read-error-pinned-index-runs.md)
 - [One reader blocked the large queries of other credentials](bugs/reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](bugs/reader-takes-shared-capacity.md)
+- [Reads by item ID stalled a shard](bugs/reads-by-item-id-stalled-a-shard.md)
+- [Reads of evicted books stalled a shard](bugs/reads-of-evicted-books-stalled-a-shard.md)
 - [Reads showed expired orders while the cluster's time was unknown](bugs/reads-without-the-time.md)
 - [A reboot while another of three nodes is down](bugs/reboot-during-an-outage.md)
 - [After a reboot, a superseded original stopped its copy](bugs/rebooted-original-evicted-its-copy.md)
@@ -577,6 +603,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restored cluster refused mints under a quota for two minutes](bugs/restore-inherited-quota-shares.md)
 - [One failed listing ended a restore](bugs/restore-listing-retry.md)
 - [The commands that `restore` printed lacked the archive](bugs/restore-omits-archive-flags.md)
+- [A restore to a time in an outage omitted a credential without a warning](bugs/restore-omitted-a-credential-silently.md)
 - [A restore of a continuous backup printed too late a cut](bugs/restore-printed-the-backup-machines-time.md)
 - [A restore took an unmounted share for a lost increment](bugs/restore-took-unmounted-share-for-damage.md)
 - [A restore called an intact increment missing](bugs/restore-trusted-one-listing.md)
@@ -596,14 +623,19 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A revoked join token got the root keys from a node that was cut off](bugs/revoked-join-token-got-keys.md)
 - [A revoked token sent a new request on an open call](bugs/revoked-open-request.md)
 - [A rotation's finish stopped a continuous backup](bugs/rotation-stopped-backup.md)
+- [An archived index whose catalog was lost could not be rebuilt](bugs/run-without-its-catalog.md)
+- [A saturated book delayed the rest of a backlog](bugs/saturated-key-blocked-the-backlog.md)
+- [The Go and C++ SDKs crashed if all nodes advertised one address](bugs/sdk-advice-without-another-address.md)
 - [The SDK kept a dead connection, or none](bugs/sdk-dead-connection.md)
 - [A delayed OpenSession revoked its own instance](bugs/sdk-delayed-open-session.md)
 - [Rejected after code 100, or after an instance's closure](bugs/sdk-false-rejection.md)
 - [Rejected for a lease that was not granted yet](bugs/sdk-future-epoch.md)
 - [Dial over gRPC retried another cluster's certificate](bugs/sdk-grpc-other-cluster.md)
 - [Close returned before all handlers had run](bugs/sdk-handlers-after-close.md)
+- [No SDK told a game that a rotation had locked it out](bugs/sdk-missed-refusal-after-rotation.md)
 - [Rejected for a session that had opened](bugs/sdk-open-session-rejected.md)
 - [The SDK replaced an ID that the caller had set](bugs/sdk-replaced-request-id.md)
+- [A failed renewal restarted a large request, and a move cut a large response](bugs/sdk-restarted-large-request.md)
 - [The SDKs took code 100 on a retry for a rejection](bugs/sdk-retry-rejected-by-another-node.md)
 - [Retries for an unavailable shard starved the others](bugs/sdk-retry-starvation.md)
 - [A client with short deadlines stayed on a paused node](bugs/sdk-silent-node.md)
@@ -626,6 +658,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The console called an unused link used](bugs/sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](bugs/silent-connections-delay-accept.md)
 - [A drained node that was silent for seconds left a gap in the backup](bugs/silent-drained-node-left-a-gap.md)
+- [A hung node hid the shards of a split from the backup](bugs/silent-node-hid-new-shards.md)
 - [Silent nodes stalled the backup of healthy shards](bugs/silent-nodes-stall-backup.md)
 - [The upgrade of a split cluster took memory cubic in its shards](bugs/slot-maps-at-an-upgrade.md)
 - [A damaged replica declined every snapshot whose export was slow](bugs/slow-export-never-repaired.md)
@@ -658,6 +691,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`status --wait` succeeded while a node was stopping](bugs/status-ignored-stopping-node.md)
 - [A rack name with invalid UTF-8 broke the status](bugs/status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](bugs/stop-and-drain-on-a-full-disk.md)
+- [SIGTERM ended the archive's calls before the handover](bugs/stop-ended-the-archive-early.md)
 - [A store outage uses up the wait for a silent node](bugs/store-outage-uses-gap-timeout.md)
 - [A committed open with notifications was reported as Rejected](bugs/subscribed-open-rejected.md)
 - [A peer ignored a superseded lineage if it knew the later one](bugs/superseded-lineage-not-recorded.md)

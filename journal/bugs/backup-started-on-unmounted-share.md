@@ -43,6 +43,6 @@ Two signs of a mount point now stop a command before it writes:
 **Cost.** A first `--follow` in a new, empty directory needs one `mkdir`. The tests' and the benchmark's temporary directories are such directories.
 
 **What remains.** A mount point that `/etc/fstab` does not list passes if it has files, if a container has it as a volume, or for a plain backup. Nothing that the command can see tells it from any other directory.
-`TestLimitFirstFollowerWritesToAMountPointWithFiles` shows it.
+`TestKnownIssueFirstFollowerWritesToAMountPointWithFiles` shows it.
 
 **Tests.** `TestFirstFollowerDoesNotWriteToAnEmptyMountPoint`, `TestPathBelowAListedMountPointNeedsItsMount` and `TestOnlyAnEmptyDirectoryIsAPossibleMountPoint`.

@@ -33,7 +33,7 @@ and beside a flood it would leave a process with many sessions one call at a tim
 **Cost.** A session call takes a second lock, and a checkout one lock and one allocation. A single client that opens more than 3,072 sessions of one shard at once gets code 201 for the rest, and retries.
 
 **What remains.** A flood of checkouts also makes the leader's queue stand, which refuses first attempts (189 of 231) and [admits by age](../design/saturated-leader.md). With retries, all of 75 checkouts beside the flood
-committed, the slowest in 0.22 s instead of 0.61 s. A caller that floods through several streams is several callers (`TestLimitSeveralStreamsTakeTheirCredentialsSessionSlots`). It is no attack that the credential could stop: whoever may renew a location may also replace its session.
+committed, the slowest in 0.22 s instead of 0.61 s. A caller that floods through several streams is several callers (`TestKnownIssueSeveralStreamsTakeTheirCredentialsSessionSlots`). It is no attack that the credential could stop: whoever may renew a location may also replace its session.
 
 **Tests.** `TestStreamThatNamesThousandsOfLocationsHasLimitedCallsOnAShard`, which fails without the fix, and `TestStreamThatNamesThousandsOfLocationsLeavesSlotsToItsCredential`. The second replaces the test of the known issue, which
 called the leader directly and so bypassed the gateway.

@@ -27,6 +27,6 @@ With only one machine paused, no node of the first failed a check in 8 s, before
 
 **Cost.** While two peers are unreachable, each tick of 50 ms looks up the racks of the peers. If two nodes of two racks fail at once, a node that uses no others outside its rack sends its clients away until it reaches one.
 
-**What remains.** A node whose peers outside its machine are all in one rack notices as late as before: `TestLimitNodeThatUsesOneOtherRackNoticesIsolationLate`.
+**What remains.** A node whose peers outside its machine are all in one rack notices as late as before: `TestKnownIssueNodeThatUsesOneOtherRackNoticesIsolationLate`.
 
 **Tests.** `TestNodeOfALargeMachineNoticesItsIsolation`, which was the test of the known issue and now also gives the nodes their racks, and `TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother`.

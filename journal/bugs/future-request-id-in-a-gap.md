@@ -25,6 +25,6 @@ The earlier argument, that a refusal of later IDs would refuse all new actions, 
 **Cost.** Until the check or the rebuild ends, a client whose clock is over a minute wrong, and a retry after a minute, get code 200, as random IDs already did. Nothing changes for a shard without such an index.
 
 **What remains.** The repeat is taken for new if it arrives within a minute of the future time in its own ID, before the repair. Only the gap's pages tell it from a new action then, so no rule that keeps the shard serving can.
-`TestLimitRepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew` shows it.
+`TestKnownIssueRepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew` shows it.
 
 **Tests.** `TestFutureRequestIDInAGapIsNeverTakenForNew` fails without either fix. The other tests of gaps no longer exempt future IDs. It was not run on real processes.

@@ -25,7 +25,7 @@ The renewal of a queued move's charge is deleted, because the deadline covers th
 **Cost.** A mint under a quota has 8 more bytes, one allocation, and takes the quota table's mutex three times instead of once. Others are unchanged. An attempt without a result counts 6 s longer with
 the SDK's timeout. A mint that waits for more than the rest of its node's lease, normally 29 to 59 s, is refused and retried.
 
-**What remains.** While the time is uncertain, the deadline is later by that uncertainty. A node that does not know the time sets none. `TestLimitMintCanCommitLateWhileTheTimeIsUncertain` shows the first.
+**What remains.** While the time is uncertain, the deadline is later by that uncertainty. A node that does not know the time sets none. `TestKnownIssueMintCanCommitLateWhileTheTimeIsUncertain` shows the first.
 
 **Tests.** `TestMintCountsAgainstTheQuotaFromItsLatestPossibleCommit`, `TestMintUnderAQuotaHasACommitDeadline`, `TestMintIsRefusedRetryablyFromItsCommitDeadline` and `TestQuotaHoldsForMintsThatCommitLate`.
 On the five nodes, the late mint was refused and its retry committed.

@@ -37,6 +37,6 @@ When the queues are full, an address whose last connection failed to authenticat
 **Cost.** Up to 8,192 descriptors instead of 1,024 on the client port, and instead of 2,048 on the peer port. A node whose limit on open files is below 4,096 has no room for the queues, and behaves as before.
 A burst of 9,000 dials of the SDK from one address to one node took 2.9, 4.4 and 3.8 s, against 2.8, 5.0 and 5.3 s before, and none failed.
 
-**What remains.** Clients that share an address with the flood, as behind a proxy, still share its 512 handshakes a second. Before a token, nothing else tells them apart. `TestLimitStalledHandshakesDelayAClientAtTheSameAddress` shows it.
+**What remains.** Clients that share an address with the flood, as behind a proxy, still share its 512 handshakes a second. Before a token, nothing else tells them apart. `TestKnownIssueStalledHandshakesDelayAClientAtTheSameAddress` shows it.
 
 **Tests.** `TestStalledHandshakesDelayNoOtherHost`, `TestHostsThatFillTheReserveTakeTurnsWithAnother` and `TestBurstOfOneHostLosesNoConnection`. The first two fail if all addresses count as one.

@@ -133,7 +133,7 @@ func TestBurstOfOneHostLosesNoConnection(t *testing.T) {
 	})
 }
 
-func TestLimitStalledHandshakesDelayAClientAtTheSameAddress(t *testing.T) {
+func TestKnownIssueStalledHandshakesDelayAClientAtTheSameAddress(t *testing.T) {
 	var violation error
 	runPort(t, func(_ *testing.T, port *testPort) {
 		for range maxActiveCount {

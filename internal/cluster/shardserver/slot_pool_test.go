@@ -175,7 +175,7 @@ func TestStreamThatNamesThousandsOfLocationsLeavesSlotsToItsCredential(t *testin
 	}
 }
 
-func TestLimitSeveralStreamsTakeTheirCredentialsSessionSlots(t *testing.T) {
+func TestKnownIssueSeveralStreamsTakeTheirCredentialsSessionSlots(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
 	for index := range uint64(2 * 3072) {
 		admitSessionCall(p, command.TypeRenewSession, 1, 1000+index)

@@ -84,7 +84,7 @@ func TestFirstFollowerDoesNotWriteToAnEmptyMountPoint(t *testing.T) {
 }
 
 // No table lists this mount point, and nothing else tells it from any other directory.
-func TestLimitFirstFollowerWritesToAMountPointWithFiles(t *testing.T) {
+func TestKnownIssueFirstFollowerWritesToAMountPointWithFiles(t *testing.T) {
 	c, mountPoint := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
 	location := filepath.Join(mountPoint, "continuous")
 	requireNoError(t, os.WriteFile(filepath.Join(mountPoint, "stray"), nil, 0o600))

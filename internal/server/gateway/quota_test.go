@@ -84,7 +84,7 @@ func TestMintUnderAQuotaHasACommitDeadline(t *testing.T) {
 	}
 }
 
-func TestLimitMintCanCommitLateWhileTheTimeIsUncertain(t *testing.T) {
+func TestKnownIssueMintCanCommitLateWhileTheTimeIsUncertain(t *testing.T) {
 	clock := &manualClock{Runtime: platform.NewSystem(nil)}
 	clock.version.Raise(clusterversion.Version8, clusterversion.Version8)
 	const earliestTime, latestTime = int64(time.Hour), int64(2 * time.Hour)

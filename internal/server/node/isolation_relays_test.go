@@ -27,7 +27,7 @@ func TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother(t *testing.T) {
 }
 
 // The node sees the same as if that rack had been lost, and the hosts that it has not tried were reachable.
-func TestLimitNodeThatUsesOneOtherRackNoticesIsolationLate(t *testing.T) {
+func TestKnownIssueNodeThatUsesOneOtherRackNoticesIsolationLate(t *testing.T) {
 	var violation error
 	if !isIsolatedAfterCut(t, 0, 2) {
 		violation = fmt.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)

@@ -278,7 +278,7 @@ func TestFutureRequestIDInAGapIsNeverTakenForNew(t *testing.T) {
 }
 
 // Nothing but the gap's pages tells such a repeat from a new action.
-func TestLimitRepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew(t *testing.T) {
+func TestKnownIssueRepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew(t *testing.T) {
 	f, future := newGapWithFutureRequest(t)
 	f.setWallTime(f.timestamp + int64(time.Hour))
 	knownissue.ExpectFailure(t, f.findWrongAbsence(f.log, future))
