@@ -25,8 +25,14 @@ are probed for as long as one that is in use is among them.
 **Fix.** A node is also in the minority if it reaches no node outside its rack, and has failed to reach two other racks. The median is now 0.4 s on the same busy machine, and the slowest node took 1.2 s.
 With only one machine paused, no node of the first failed a check in 8 s, before or after. Probing the hosts of all shards was rejected: it needs a second round of 300 ms, and every death of a node would make its peers dial others.
 
-**Cost.** While two peers are unreachable, each tick of 50 ms looks up the racks of the peers. If two nodes of two racks fail at once, a node that uses no others outside its rack sends its clients away until it reaches one.
+**A regression of that fix.** An independent tester (a model) killed two replicas of one shard among 72 nodes. The third replica's node used no other node outside its rack, and failed a third to a half of its health checks
+for the 15 s observed: the search for a detour reached another rack only now and then, and that answer counted for a second. The node now probes up to eight nodes of other racks once two racks' links are overdue, and again
+before the last answer is too old. The rule also applies only above 64 nodes. The tester's case then passed, and the cut-off machine was noticed as fast as before. Requiring every known peer of another rack to be unreachable was rejected: those
+may be just the two dead ones.
+
+**Cost.** While links to two other racks are overdue, each tick of 50 ms looks up the racks of the peers, and a node with no other contact there dials up to eight nodes and probes them twice a second.
+If those dials take over 200 ms, it fails health checks until one answers.
 
 **What remains.** A node whose peers outside its machine are all in one rack notices as late as before: `TestKnownIssueNodeThatUsesOneOtherRackNoticesIsolationLate`.
 
-**Tests.** `TestNodeOfALargeMachineNoticesItsIsolation`, which was the test of the known issue and now also gives the nodes their racks, and `TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother`.
+**Tests.** `TestNodeOfALargeMachineNoticesItsIsolation`, which was the test of the known issue and now also gives the nodes their racks, `TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother`, and `TestNodeIsNeverIsolatedByTheLossOfTwoNodesOfOtherRacks` for the regression.

@@ -51,6 +51,7 @@ type Network struct {
 	disconnectHandlers []func(platform.NodeID)
 	// peers is copied on write, under mutex.
 	peers        atomic.Pointer[peerTable]
+	members      atomic.Pointer[[]platform.NodeID]
 	isInMinority atomic.Bool
 	// hasUnreachablePeer is set if the last tick found an unreachable node to which frames were sent within idleTimeout.
 	hasUnreachablePeer atomic.Bool
@@ -92,6 +93,7 @@ func NewNetwork(self platform.NodeID, runtime platform.Runtime, underlying platf
 
 // SetMembers gives a node that exchanges frames with few others enough candidates for a relay. members is sorted.
 func (n *Network) SetMembers(members []platform.NodeID) {
+	n.members.Store(&members)
 	index, _ := slices.BinarySearch(members, n.self)
 	for offset := range min(neighborCount+1, len(members)) {
 		if member := members[(index+offset)%len(members)]; member != n.self {
@@ -157,8 +159,7 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 }
 
 // IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true,
-// or if those are all in this node's rack while it has failed to reach two other racks. With relays, most of a node's peers are
-// on its own machine.
+// or whether checkOtherRacks has found its rack cut off.
 func (n *Network) IsInMinority() bool { return n.isInMinority.Load() }
 
 // IsReachable reports whether node is this one, or has recently answered on some path.
@@ -317,6 +318,7 @@ func (n *Network) runTick() {
 	n.mutex.Unlock()
 	now := n.getTime()
 	var counts [reachabilityCount]int
+	var monitored []*peer
 	hasUnreachablePeer := false
 	for _, p := range n.peers.Load().ordered {
 		result := p.runTick(now)
@@ -327,6 +329,7 @@ func (n *Network) runTick() {
 			n.searchRelays(p, now)
 		}
 		if result.isMonitored {
+			monitored = append(monitored, p)
 			n.startTimer(tickInterval)
 		}
 		state := p.getReachability(now)
@@ -334,25 +337,8 @@ func (n *Network) runTick() {
 		hasUnreachablePeer = hasUnreachablePeer || state == unreachable && !result.isIdle
 	}
 	n.hasUnreachablePeer.Store(hasUnreachablePeer)
-	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1 || counts[unreachable] > 1 && n.reachesOnlyOwnRack(now))
-}
-
-// reachesOnlyOwnRack requires unreachable nodes in two other racks, so that the loss of one rack makes it true on no other.
-func (n *Network) reachesOnlyOwnRack(now time.Duration) bool {
-	if n.GetRack == nil {
-		return false
-	}
-	ownRack, unreachableRacks := n.GetRack(n.self), map[string]bool{}
-	for _, p := range n.peers.Load().ordered {
-		switch rack, state := n.GetRack(p.id), p.getReachability(now); {
-		case rack == ownRack:
-		case state == reachable:
-			return false
-		case state == unreachable && rack != "":
-			unreachableRacks[rack] = true
-		}
-	}
-	return len(unreachableRacks) > 1
+	isRackCutOff := n.checkOtherRacks(monitored, now)
+	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1 || isRackCutOff)
 }
 
 // searchRelays probes destination through the next few candidates.

@@ -15,13 +15,13 @@ import (
 
 // With relays, a node has links mostly to the nodes of its own machine, and has never tried most hosts of the other shards.
 func TestNodeOfALargeMachineNoticesItsIsolation(t *testing.T) {
-	if !isIsolatedAfterCut(t, 0, 3) {
+	if isIsolated, _ := runCut(t, listMachine(0), 3, maxIsolationDelay); !isIsolated {
 		t.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)
 	}
 }
 
 func TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother(t *testing.T) {
-	if isIsolatedAfterCut(t, 1, 3) {
+	if _, wasIsolated := runCut(t, listMachine(1), 3, maxIsolationDelay); wasIsolated {
 		t.Error("node 1 is isolated although it reaches two machines of three")
 	}
 }
@@ -29,17 +29,31 @@ func TestNodeOfALargeMachineIsNotIsolatedByTheLossOfAnother(t *testing.T) {
 // The node sees the same as if that rack had been lost, and the hosts that it has not tried were reachable.
 func TestKnownIssueNodeThatUsesOneOtherRackNoticesIsolationLate(t *testing.T) {
 	var violation error
-	if !isIsolatedAfterCut(t, 0, 2) {
+	if isIsolated, _ := runCut(t, listMachine(0), 2, maxIsolationDelay); !isIsolated {
 		violation = fmt.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxIsolationDelay)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
 
-const maxIsolationDelay = 500 * time.Millisecond
+// Node 1 uses no other node outside its rack.
+func TestNodeIsNeverIsolatedByTheLossOfTwoNodesOfOtherRacks(t *testing.T) {
+	if _, wasIsolated := runCut(t, []platform.NodeID{machineNodeCount + 1, 2*machineNodeCount + 1}, 3, 15*time.Second); wasIsolated {
+		t.Error("node 1 was isolated although all shards but one have their replicas")
+	}
+}
 
-// isIsolatedAfterCut cuts off one of three machines, the first of which is alone in its rack, and returns the verdict of node 1 on the first.
-func isIsolatedAfterCut(t *testing.T, machineIndex int, rackCount platform.NodeID) bool {
-	const machineNodeCount = 24
+const machineNodeCount, maxIsolationDelay = 24, 500 * time.Millisecond
+
+func listMachine(index platform.NodeID) (nodes []platform.NodeID) {
+	for offset := range platform.NodeID(machineNodeCount) {
+		nodes = append(nodes, index*machineNodeCount+offset+1)
+	}
+	return nodes
+}
+
+// runCut cuts off nodes of three machines, the first of which is alone in its rack. It reports whether node 1 counts
+// itself as isolated after duration, and whether it did at any time before.
+func runCut(t *testing.T, nodes []platform.NodeID, rackCount platform.NodeID, duration time.Duration) (isIsolated, wasIsolated bool) {
 	simulated, networks := environment.New(1), map[platform.NodeID]*detour.Network{}
 	var members []platform.NodeID
 	var shards []*meridianv1.GroupRecord
@@ -59,6 +73,7 @@ func isIsolatedAfterCut(t *testing.T, machineIndex int, rackCount platform.NodeI
 	}
 	runCalls := func(duration time.Duration) {
 		for endTime := simulated.Now() + duration; simulated.Now() < endTime; simulated.RunFor(25 * time.Millisecond) {
+			wasIsolated = wasIsolated || networks[1].HasUnreachablePeer() && lacksEveryMajority(shards, networks[1])
 			for _, id := range members[1:] {
 				if id <= machineNodeCount || id%machineNodeCount == 1 {
 					networks[1].Send(id, platform.ServiceCall, []byte{0})
@@ -67,9 +82,10 @@ func isIsolatedAfterCut(t *testing.T, machineIndex int, rackCount platform.NodeI
 		}
 	}
 	runCalls(time.Second)
-	simulated.Partition(members[machineIndex*machineNodeCount:][:machineNodeCount]...)
-	if runCalls(maxIsolationDelay); !networks[1].HasUnreachablePeer() {
+	simulated.Partition(nodes...)
+	if runCalls(duration); !networks[1].HasUnreachablePeer() {
 		t.Fatal("node 1 has not noticed the cut")
 	}
-	return lacksEveryMajority(shards, networks[1])
+	isIsolated = lacksEveryMajority(shards, networks[1])
+	return isIsolated, wasIsolated || isIsolated
 }
