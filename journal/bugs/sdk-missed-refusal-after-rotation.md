@@ -8,8 +8,13 @@
 
 **Fix.** An SDK keeps that refusal until its next connection, and reports it in place of the error of a failed round of dials. Counting a failed verification as a refusal again was rejected: one node that is down would hide it.
 
+**A second cause.** Another tester paused game servers for 3 s across the finish, and 27 of 128 sessions still got no `OnRevoked`. The woken client's write failed first, which closed the connection with the refusal unread.
+Every SDK now leaves a failed write to its reader. In that script, all 128 sessions then got it.
+
 **What remains.** A client that has no stream at the finish gets no refusal from a node that it can verify, and cannot tell the rotation from a stale address. Its calls time out with the certificate's error.
+No SDK can fix that without trusting a peer that it cannot verify: `TestLimitClientWithoutAStreamMissesItsLockout`.
 
 **Cost.** None.
 
 **Test.** The conformance test `TestRefusalThatEndsAStreamIsReportedIfNoDialSucceeds` failed for every SDK. In the tester's script, each now runs `OnRevoked` with code 102.
+`TestRefusalIsReadAfterAWriteHasFailed` failed for Go and C++ without the second fix. Only the tester's script showed that cause in C#.

@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // copyWithNewKey returns an authority that differs from certificatePEM only in its key, and in its key ID unless keepsKeyID is set.
@@ -107,5 +109,23 @@ func TestRefusalIsReadAfterAWriteHasFailed(t *testing.T) {
 		node.closeConnections()
 		requireNoError(t, d.process.Signal(syscall.SIGCONT))
 		call.expectResult(unknown, codeUnauthenticated)
+	})
+}
+
+// The client sees the same as in TestCallOutlastsAStaleAddress, where it must keep trying.
+func TestLimitClientWithoutAStreamMissesItsLockout(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		c := startScriptedCluster(t, 1)
+		d, node := c.connectDriver(tested, clientOptions{}), c.nodes[0]
+		earlierCount := node.closedCount.Load()
+		node.setAuthority(startScriptedCluster(t, 0).authority)
+		node.closeConnections()
+		waitUntil(t, "refused certificates", func() bool { return node.closedCount.Load() > earlierCount+2 })
+		reply := d.submitRequest(setTimeout(newGrant(player), 2*time.Second)).expectSuccess()
+		var violation error
+		if code := decodeProto[meridianv1.Response](reply.Response).Error.GetCode(); code != meridianv1.Code_CODE_UNAUTHENTICATED {
+			violation = fmt.Errorf("the call ended with %v, expected code 102", code)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
