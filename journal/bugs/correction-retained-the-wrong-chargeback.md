@@ -22,8 +22,14 @@ A sale to a vendor is retained, with its past, only if the earlier plans took al
 
 A plain mint now counts by its own time, for which the trace keeps each one: `checkLegacyVendorChargebackOffsetsNoLaterMint` failed without that.
 
-**Limit.** The earlier plans' records do not say what they were for, so doubt goes to the player. Beside a craft, or if those plans took less than the deferred mint, the chargeback of an earlier sale that became due only later can count as made: `TestKnownIssueLegacyChargebackOfACraftHidesALaterChargeback`. If an earlier plan took a part, and also left a refund for an earlier sale unpaid, its record equals that of a plan which took more and paid the refund. The refund then counts as paid. The account loses no more than the faulty money that it kept.
+**Broken a third time, and replaced.** Another independent tester (a model) broke that inference in three ways. A sale to a vendor at a loss proved itself with its own refund, and took 300 from the seller before it. A short wallet disproved a sale that had been reversed.
+And a refund that became due later counted as a chargeback of a craft. The wrong guess behind all three attempts was that amounts can show what the earlier release did.
+Its rules can, and they are few. It charged back every selected mint. It reversed every sale to a vendor, unless the goods came from a job with a clean start, an exchange without a unit price, a cancelled courier contract or a shared craft. It charged no other money of a craft whose outputs it did not burn.
+The trace now marks those four deferrals, and amounts decide only how much of a selected mint a short wallet paid. All eight forms of the two testers' scripts pass, and `checkDeferredVendorSaleAtALossStands` fails without this.
 
-**Cost.** One more pass over the reversals of a plan.
+**Limit.** If an earlier plan took only a part of a deferred mint, and left an earlier purchase unrefunded, its record equals that of a plan which took more and paid the refund. The refund then counts as paid, so the account loses up to the faulty money that it had kept:
+`TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund`. By reading, a chargeback is returned if only the present rules defer its exchange, or if a second `apply` reversed a shared sale to a vendor.
+
+**Cost.** One more pass over the reversals of a plan, and about 80 bytes for each plain faulty mint of money.
 
 **Tests.** `checkPartialLegacyChargebackLowersNoRefund` and `checkLegacyChargebackOffsetsNoLaterSale` in `TestCorrections` fail without the fix. `checkNettedLegacyChargebackIsRetained` guards against the rejected option.

@@ -89,6 +89,8 @@ func TestCorrections(t *testing.T) {
 		"a legacy chargeback explains no deferred craft":          checkLegacyChargebackExplainsNoDeferredCraft,
 		"a legacy chargeback of a vendor's price is retained":     checkLegacyVendorChargebackIsRetained,
 		"a legacy chargeback of a vendor's price offsets no mint": checkLegacyVendorChargebackOffsetsNoLaterMint,
+		"a legacy chargeback of a vendor's price offsets no sale": checkLegacyVendorChargebackOffsetsNoEarlierSale,
+		"a vendor sale that the legacy rules deferred stands":     checkDeferredVendorSaleAtALossStands,
 		"a legacy burn is retained":                               checkLegacyBurnIsRetained,
 		"a legacy shared craft is retained":                       checkLegacySharedCraftIsRetained,
 		"a repeated ticket keeps a craft deferred":                checkRepeatedTicketKeepsCraftDeferred,

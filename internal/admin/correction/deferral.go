@@ -100,8 +100,9 @@ func (c *craft) appendDeferrals(deferrals []Deferral, reason string, isReversed 
 func (t *trace) propagateDeferrals(craftReasons map[*craft]string) {
 	for _, source := range t.origins {
 		source.deferralReason, source.catalogReason = cmp.Or(source.permanentReason, craftReasons[source.craft]), ""
-		if source.contract != nil {
+		if source.hasLegacyDeferral = source.isLegacyDeferral || source.isContested; source.contract != nil {
 			source.deferralReason = cmp.Or(source.deferralReason, source.contract.deferralReason)
+			source.hasLegacyDeferral = source.hasLegacyDeferral || source.contract.deferralReason != ""
 		}
 		if source.transfer != nil {
 			source.catalogReason = t.findRetiredCurrency(source.transfer.moneyChanges)
@@ -117,6 +118,7 @@ func (t *trace) propagateDeferrals(craftReasons map[*craft]string) {
 
 func (o *origin) inheritReasons(earlier *origin) {
 	o.deferralReason, o.catalogReason = cmp.Or(o.deferralReason, earlier.deferralReason), cmp.Or(o.catalogReason, earlier.catalogReason)
+	o.hasLegacyDeferral = o.hasLegacyDeferral || earlier.hasLegacyDeferral
 }
 
 func (t *trace) propagateToCraft(source *origin) {

@@ -19,10 +19,14 @@ type origin struct {
 	// permanentReason, unless it is empty, says why no step may ever burn these units. isContested is true if another ticket may own them.
 	permanentReason string
 	isContested     bool
+	// isLegacyDeferral is true if rule version 0 deferred the units at this step too: a job with a clean start, or an exchange without a unit price.
+	isLegacyDeferral bool
 
 	// Each reversal sets the remaining fields again.
 	// deferralReason says why no step may burn these units now, and catalogReason why the catalog prevents a refund for them.
 	deferralReason, catalogReason string
+	// hasLegacyDeferral is true if rule version 0 deferred these units, or may have, at this step or an earlier one.
+	hasLegacyDeferral bool
 	// undoneQuantity counts the units whose past is to be reversed. hasCorrectedUnits is true if some of them are burned already.
 	undoneQuantity    big.Rat
 	hasCorrectedUnits bool
@@ -48,6 +52,8 @@ type craft struct {
 	// mintedMoney has the gross mints of money. isVendorSale is true if it minted only money, and none that the selection has.
 	mintedMoney  []moneyChange
 	isVendorSale bool
+	// selectedMoney is the part of mintedMoney that the selection has.
+	selectedMoney []moneyChange
 	// hasMixedOutputs is true if the outputs differ in type or attributes, or are both items and money.
 	hasMixedOutputs bool
 	// isShared is true if another ticket has faulty units in it too.

@@ -75,17 +75,36 @@ func checkLegacyChargebackOffsetsNoOtherChargeback(c *testCase) {
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
-// The legacy plan has taken only the bounty, and left both crafts as they were.
+// deliverCleanJob returns faulty ore of c.first that every release defers.
+func (c *testCase) deliverCleanJob(quantity int64) (itemID uint64) {
+	c.selection.CraftKinds = []string{"craft", "vendor", "job_delivery"}
+	owner := client.Party{Account: c.first}
+	job := client.Craft{Outputs: []client.Stack{{Type: c.ore, Quantity: quantity}}}
+	start, err := contract.NewJobStart(owner, c.getEscrow(), job, time.Now().Add(-time.Hour))
+	c.requireNoError(err)
+	contractID := c.commitStep(start, nil)[0]
+	return c.commitStep(contract.NewJobDelivery(owner, readContract[contract.Job](c, contractID)).SetReason(c.selection.Reasons[0]), nil)[0]
+}
+
+// The legacy plan has taken only the bounty, and has deferred both crafts too.
 func checkLegacyChargebackExplainsNoDeferredCraft(c *testCase) {
-	vendorSale := newTransaction(c.first, "vendor").BurnStack(c.first, c.mintStack(c.first, c.ship, 1, 0)).BurnStack(c.first, c.mintFaultyOre(c.first, 999))
-	c.call(vendorSale.MintMoney(c.first, 1, 700).Request())
-	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0]).SetClaim(c.first, 7, c.first)
-	craft := newTransaction(c.first, "craft").BurnStack(c.first, c.call(loot.Request()).Action.CreatedItemIds[0]).MintMoney(c.first, 1, 200)
+	c.call(newTransaction(c.first, "vendor").BurnStack(c.first, c.deliverCleanJob(10)).MintMoney(c.first, 1, 700).Request())
+	craft := newTransaction(c.first, "craft").BurnStack(c.first, c.deliverCleanJob(10)).MintMoney(c.first, 1, 200)
 	c.call(craft.MintItem(client.Stack{Type: c.ship, Quantity: 1}, client.Destination{Account: c.first}).Request())
 	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 1000).Request())
 	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 1000).Request())
 	c.applyCompletely()
 	c.expectState("0/10900 0/10000 0/10000")
+}
+
+func checkDeferredVendorSaleAtALossStands(c *testCase) {
+	itemID := c.deliverCleanJob(10)
+	c.call(c.newSale(itemID, 300).Request())
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 200).Request())
+	c.call(newTransaction(c.second, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.second, 1, 50).Request())
+	c.call(c.newLegacyCorrection(c.second).BurnMoney(c.second, 1, 50).Request())
+	c.applyCompletely()
+	c.expectState("0/10300 0/9900 0/10000")
 }
 
 func checkLegacyVendorChargebackIsRetained(c *testCase) {
@@ -113,15 +132,24 @@ func checkLegacyVendorChargebackOffsetsNoLaterMint(c *testCase) {
 }
 
 // The legacy plan did not reverse the earlier sale, as if its units had been in an open exchange.
-func TestKnownIssueLegacyChargebackOfACraftHidesALaterChargeback(t *testing.T) {
-	c := newTestCase(t, startWorld(t), 10)
-	expectedBalance := c.getBalance(c.first) + 1
+func checkLegacyVendorChargebackOffsetsNoEarlierSale(c *testCase) {
 	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
 	c.chargeVendorSaleByLegacyPlan()
 	c.applyCompletely()
+	c.expectState("0/10001 0/10000 0/10000")
+}
+
+// The legacy plan took a part of the mint, and did not refund the earlier purchase, as if its units had been in an open exchange.
+func TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund(t *testing.T) {
+	c := newTestCase(t, startWorld(t), 10)
+	expectedBalance := c.getBalance(c.first) + 200
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, c.mintFaultyOre(c.second, 10), client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 500).Request())
+	c.applyCompletely()
 	var violation error
 	if balance := c.getBalance(c.first); balance != expectedBalance {
-		violation = fmt.Errorf("the seller has %d after the correction, expected %d", balance, expectedBalance)
+		violation = fmt.Errorf("the buyer has %d after the refund, expected %d", balance, expectedBalance)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

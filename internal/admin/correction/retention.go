@@ -21,74 +21,26 @@ func (t *trace) hasLegacyCorrection(account uint64, timestamp int64) bool {
 	return t.corrections[account] != nil && t.corrections[account].legacyPlanTimestamp >= timestamp
 }
 
-// listDeferredCraftMoney returns the money that the deferred craft source has minted for accounts with a legacy correction, which may
-// have charged it back. It is empty for any other origin.
-func (r *reversal) listDeferredCraftMoney(source *origin) []moneyChange {
+// isRetainedVendorSale reports whether the craft source is a deferred sale to a vendor that rule version 0 has charged back.
+func (t *trace) isRetainedVendorSale(source *origin) bool {
 	made := source.craft
-	if made == nil || source.deferralReason == "" || source.undoneQuantity.Sign() != 0 || r.retainedVendorSales[made] != nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(made.mintedMoney), func(minted moneyChange) bool {
-		return !r.hasLegacyCorrection(minted.account, made.position.timestamp)
+	return made.isVendorSale && source.deferralReason != "" && !source.hasLegacyDeferral && slices.ContainsFunc(made.mintedMoney, func(minted moneyChange) bool {
+		return t.hasLegacyCorrection(minted.account, made.position.timestamp)
 	})
-}
-
-// listDeferredMoney returns the deferred mints of the accounts with a legacy correction. Rule version 0 charged back all of certain,
-// as far as a wallet sufficed. It may have deferred the crafts of possible too.
-func (r *reversal) listDeferredMoney() (certain, possible walletAmounts) {
-	certain, possible = walletAmounts{}, walletAmounts{}
-	for _, minted := range r.deferredMoney {
-		if r.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
-			certain.addAmount(uint64(minted.Account), minted.Currency, minted.Quantity)
-			possible.addAmount(uint64(minted.Account), minted.Currency, minted.Quantity)
-		}
-	}
-	for _, source := range r.origins {
-		for _, minted := range r.listDeferredCraftMoney(source) {
-			total := getOrCreate(possible, minted.walletKey)
-			total.Add(total, minted.amount)
-		}
-	}
-	return certain, possible
-}
-
-// dropUnprovenVendorSales removes the retained sales to a vendor from whose wallets the legacy corrections have taken less than the last
-// pass needs, since rule version 0 may have deferred those too. It reports whether there were any.
-func (r *reversal) dropUnprovenVendorSales() bool {
-	wallets, previousCount := walletAmounts{}, len(r.retainedVendorSales)
-	for _, prices := range r.retainedVendorSales {
-		for _, price := range prices {
-			getOrCreate(wallets, price.walletKey)
-		}
-	}
-	certain, _ := r.listDeferredMoney()
-	_, unexplained := r.computeLegacyChargebacks(wallets)
-	maps.DeleteFunc(r.retainedVendorSales, func(_ *craft, prices []moneyChange) bool {
-		return slices.ContainsFunc(prices, func(price moneyChange) bool {
-			return unexplained[price.walletKey].Cmp(getOrCreate(certain, price.walletKey)) < 0
-		})
-	})
-	return len(r.retainedVendorSales) < previousCount
 }
 
 // retainCorrectedUnits repeats the last pass with the retained corrections. No rule covers their past, so the entries stay
 // those of the last pass, and one with ruleRetained has the difference.
 func (r *reversal) retainCorrectedUnits() {
-	for _, source := range r.origins {
-		if prices := r.listDeferredCraftMoney(source); len(prices) > 0 && source.craft.isVendorSale {
-			r.retainedVendorSales[source.craft] = prices
-		}
-	}
-	if len(r.retainedVendorSales) == 0 && !slices.ContainsFunc(r.correctedLots, func(corrected correctedLot) bool {
+	if !slices.ContainsFunc(r.correctedLots, func(corrected correctedLot) bool {
 		return corrected.hasSameSelection && corrected.origin.deferralReason != ""
-	}) {
+	}) &&
+		!slices.ContainsFunc(r.origins, func(source *origin) bool { return source.craft != nil && r.isRetainedVendorSale(source) }) {
 		return
 	}
 	coveredEntries := r.entries
 	r.includesRetained = true
-	for r.reverseOrigins(); r.dropUnprovenVendorSales(); {
-		r.reverseOrigins()
-	}
+	r.reverseOrigins()
 	differences := sumAdjustments(r.entries)
 	for key, covered := range sumAdjustments(coveredEntries) {
 		differences.addAmount(key, covered.Neg(covered))
@@ -114,15 +66,31 @@ func sumAdjustments(entries map[reversalKey]*Reversal) assetTotals {
 	return totals
 }
 
-// retainChargebacks lowers what is due to each account by its deferred mints of money, as far as rule version 0 has charged them back.
+// retainChargebacks lowers what is due to each account by its deferred mints of money. Rule version 0 has charged back every selected
+// mint, as far as its wallet sufficed, and no other money of a craft whose outputs it did not burn.
 func (r *reversal) retainChargebacks() {
-	certain, possible := r.listDeferredMoney()
-	taken, unexplained := r.computeLegacyChargebacks(possible)
-	for _, minted := range possible.listChanges() {
-		minted.amount = slices.MinFunc([]*big.Int{minted.amount, unexplained[minted.walletKey]}, (*big.Int).Cmp)
-		// The other chargebacks may have become due only later, so they do not lower what was certainly charged.
-		if amount := certain[minted.walletKey]; amount != nil && taken[minted.walletKey].Cmp(amount) >= 0 && amount.Cmp(minted.amount) > 0 {
-			minted.amount = amount
+	charged := walletAmounts{}
+	for _, minted := range r.deferredMoney {
+		if r.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
+			charged.addAmount(uint64(minted.Account), minted.Currency, minted.Quantity)
+		}
+	}
+	for _, source := range r.origins {
+		if source.craft == nil || source.deferralReason == "" || source.undoneQuantity.Sign() != 0 {
+			continue
+		}
+		for _, minted := range source.craft.selectedMoney {
+			if r.hasLegacyCorrection(minted.account, source.craft.position.timestamp) {
+				total := getOrCreate(charged, minted.walletKey)
+				total.Add(total, minted.amount)
+			}
+		}
+	}
+	taken, unexplained := r.computeLegacyChargebacks(charged)
+	for _, minted := range charged.listChanges() {
+		// The other chargebacks may have become due only later, so they count only if the wallet cannot have sufficed.
+		if taken[minted.walletKey].Cmp(minted.amount) < 0 {
+			minted.amount = unexplained[minted.walletKey]
 		}
 		if minted.amount.Sign() > 0 {
 			r.reverseMoney(r.getEntry(reversalKey{rule: ruleRetained}), []moneyChange{minted}, big.NewRat(1, 1))

@@ -75,8 +75,6 @@ type reversal struct {
 	restorations []restoration
 	// includesRetained is true in the pass that also reverses the past of the retained corrections.
 	includesRetained bool
-	// retainedVendorSales has the prices of the deferred sales to a vendor that rule version 0 has charged back.
-	retainedVendorSales map[*craft][]moneyChange
 }
 
 // restoration is restoredQuantity units of what the transaction at position has burned.
@@ -95,7 +93,7 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 		return nil, err
 	}
 	// The deferral of one craft's outputs can lower the share of another.
-	r := &reversal{trace: t, craftReasons: map[*craft]string{}, retainedVendorSales: map[*craft][]moneyChange{}}
+	r := &reversal{trace: t, craftReasons: map[*craft]string{}}
 	for deferredCount := -1; deferredCount < len(r.craftReasons); {
 		deferredCount = len(r.craftReasons)
 		r.reverseOrigins()
@@ -243,7 +241,7 @@ func (r *reversal) reverseMoney(entry *Reversal, moneyChanges []moneyChange, sha
 func (r *reversal) findCraftShare(source *origin) *big.Rat {
 	made, share := source.craft, new(big.Rat)
 	if made.outputQuantity.Sign() == 0 {
-		if source.deferralReason == "" && source.catalogReason == "" || r.retainedVendorSales[made] != nil {
+		if source.deferralReason == "" && source.catalogReason == "" || r.includesRetained && r.isRetainedVendorSale(source) {
 			share.SetInt64(1)
 		}
 		return share

@@ -106,7 +106,7 @@ func (e *stackEdit) findMintDeferralReason(mint *meridianv1.Effect) string {
 
 // completeCraft records the inputs and the outputs of the craft, and defers it unless they determine a share to reverse.
 func (e *stackEdit) completeCraft(ctx context.Context) error {
-	made, mintedMoney := e.craftOrigin.craft, walletAmounts{}
+	made, mintedMoney, selectedMoney := e.craftOrigin.craft, walletAmounts{}, walletAmounts{}
 	var firstOutput *meridianv1.Effect
 	var hasCleanMoney bool
 	for _, effect := range e.record.Effects {
@@ -116,11 +116,14 @@ func (e *stackEdit) completeCraft(ctx context.Context) error {
 		firstOutput = cmp.Or(firstOutput, effect)
 		made.hasMixedOutputs = made.hasMixedOutputs || effect.ItemType != firstOutput.ItemType || !slices.Equal(effect.Attributes, firstOutput.Attributes)
 		if addInt64(&made.outputQuantity, effect.Quantity); effect.Type == moneyMinted {
-			mintedMoney.addAmount(effect.Account, effect.Currency, effect.Amount)
+			if mintedMoney.addAmount(effect.Account, effect.Currency, effect.Amount); e.isSelectedMint(effect) {
+				selectedMoney.addAmount(effect.Account, effect.Currency, effect.Amount)
+			}
 			hasCleanMoney = hasCleanMoney || !e.hasFaultyInput && !e.isSelectedMint(effect)
 		}
 	}
 	made.inputs, made.mintedMoney, made.isVendorSale = e.inputs, mintedMoney.listChanges(), made.outputQuantity.Sign() == 0 && !e.isSelected
+	made.selectedMoney = selectedMoney.listChanges()
 	hasUnitPrice := true
 	if made.isVendorSale && slices.ContainsFunc(e.inputs, hasCleanUnits) {
 		var err error
@@ -136,6 +139,7 @@ func (e *stackEdit) completeCraft(ctx context.Context) error {
 	case e.record.Kind == kindJobDelivery && !e.hasFaultyInput:
 		// Its reversal would restore the contract item in the escrow.
 		reason = fmt.Sprintf("transaction %d delivers a job whose start is not faulty, so its inputs are unknown", e.record.TransactionId)
+		e.craftOrigin.isLegacyDeferral = true
 	case !hasUnitPrice || hasCleanMoney || slices.ContainsFunc(e.inputs, burnsOwnOutput):
 		reason = describeMissingPrice(e.record)
 	}
@@ -265,7 +269,7 @@ func (e *stackEdit) recordTransfers() {
 		}
 		// The reversal of a craft includes the payments for its outputs.
 		if !isSale && !isGiftBySender[sent.sender] && (e.craftOrigin == nil || !sent.isMinted) {
-			event.permanentReason = describeMissingPrice(e.record)
+			event.permanentReason, event.isLegacyDeferral = describeMissingPrice(e.record), e.record.Kind == kindExchangeAcceptance
 		}
 		e.trace.extendOrigins(&arrived.holding, event)
 	}
