@@ -59,8 +59,8 @@ type call struct {
 	// hasSession is set for an action with a session, and for an open_session.
 	hasSession bool
 	// slot is that of the shard that serves the call first, or noSlot.
-	slot       slots.Slot
-	retryGroup uint8
+	slot    slots.Slot
+	isOrder bool
 	// directLink is set while the attempt that is queued or sent bypasses the home link.
 	directLink   *link
 	lastCode     meridianv1.Code

@@ -158,7 +158,7 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		return completions
 	}
 	if class != classNoResult {
-		c.retries.AddAnswer(answered.retryGroup, isRetry)
+		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }

@@ -50,18 +50,14 @@ func (t *retryTable) FindWaitingCall(tag uint64, attemptCount int) *retry.Backlo
 // QueueRetry implements retry.CallTable.
 func (t *retryTable) QueueRetry(tag uint64) { (*Client)(t).queueCall(t.table.findCall(tag)) }
 
-// findRetryGroup returns the top bits of slot, that of request, or for an order of the slot of its book. A shard has consecutive
-// slots, so few groups span two.
-func findRetryGroup(request *meridianv1.Request, slot slots.Slot) uint8 {
-	if commodity := request.GetAction().GetPlaceOrder().GetCommodity() | request.GetAction().GetAmendOrder().GetCommodity(); commodity != 0 {
-		slot = slots.ComputeBookSlot(commodity)
-	}
-	return uint8(min(uint32(slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
+// getRetryGroup returns the top bits of the call's slot. A shard has consecutive slots, so few groups span two.
+func (c *call) getRetryGroup() uint8 {
+	return uint8(min(uint32(c.slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
 }
 
 func (c *call) describeRetry() retry.Call {
 	return retry.Call{
-		Tag: c.tag, Group: c.retryGroup, AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
+		Tag: c.tag, Group: c.getRetryGroup(), IsOrder: c.isOrder, AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
 		SubmitTime: c.submitTime, Deadline: c.deadline, Backlog: &c.backlog,
 	}
 }

@@ -9,10 +9,10 @@
 1. The SDK sends its backlog a window at a time, the oldest first. The saturated key's calls stay in flight longest, so they came to fill the window.
 2. The gateway kept a connection's deferred requests in one lane, which stopped at the first that could not start. So did a large read that lacked response memory.
 
-**Fix.** In all three SDKs, a retry group that has half of the window gets more only if no other has a due call. An order now belongs to the group of its book instead of its actor's, since a book's orders have many actors.
+**Fix.** In all three SDKs, a retry group that has half of the window gets more only if no other has a due call. All orders count as one group for that, since a book's orders have many actors.
 In the gateway, a deferred request moves to a lane of its own if it lacks response memory, or if its key holds a sixth of the limit. Smaller obstacles pass quickly, and lanes for them would break the order by age.
 
-The cells are the longest wait of another key's call, in s, with 25,000 calls/s and one seed.
+The key is in a group of its own. The cells are the longest wait of another key's call, in s, with 25,000 calls/s and one seed.
 
 | Clients | Calls for the key | Part of those that it serves | Before | Gateway only | SDK only | Both |
 |---|---|---|---|---|---|---|
@@ -27,6 +27,11 @@ The cells are the longest wait of another key's call, in s, with 25,000 calls/s 
 The last row comes from the model: its book queues without a bound, and serves calls that have timed out. In two runs like it, the fix also cost the key 21 and 40% of its answers. A real leader refuses a standing queue.
 With such a refusal at 500 ms in the model, all 18 combinations had a longest wait of 3.6 to 6.2 s, against 3.7 to 20.6 s before, and the key served as many calls. This was not measured on real nodes.
 
-**Cost.** A deferred start takes one more lookup in a map, and a client keeps 256 counters. While an actor's shard is down, its orders mark their book's group as failing. Before, a book's outage marked the groups of all its traders.
+**Cost.** A deferred start takes one more lookup in a map, and a client keeps 256 counters.
 
-**Tests.** `TestBacklogOfASaturatedKeyDelaysNoOtherKey` and `TestDeferredRequestDoesNotWaitBehindOneThatLacksResponseMemory`, with a mutation for each rule. `TestBacklogOfOneBookLeavesHalfOfTheWindowToOtherCalls` runs the three SDKs.
+**A regression of the first fix.** It gave an order the retry group of its book. An independent tester (a model) found that, after a partial outage, orders whose shards were all back then waited 20 s instead of under 1 s:
+they shared one queue with the orders of actors whose shards were still down. Orders keep their actor's group again, in queues of their own, and the tester's case took 0.7 s.
+
+**What remains.** In a client, the backlog's orders for other books still share half of the window with those of a saturated one. A queue for each pair of a group and a book would make every choice of the next retry slower.
+
+**Tests.** `TestBacklogOfASaturatedKeyDelaysNoOtherKey` and `TestDeferredRequestDoesNotWaitBehindOneThatLacksResponseMemory`, with a mutation for each rule. `TestBacklogOfOneBookLeavesHalfOfTheWindowToOtherCalls`, `TestOrdersOfAnUnavailableActorDoNotDelayOthersOfTheirBook` and `TestKnownIssueBacklogOfOneBookDelaysTheOrdersOfAnother` run the three SDKs.

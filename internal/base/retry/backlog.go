@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"math"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -25,7 +24,7 @@ type BacklogState struct {
 	endTime, submitTime time.Duration
 	// IsDeferred is set while an attempt from the backlog is queued or sent. It must be sent as a deferred request.
 	IsDeferred bool
-	group      uint8
+	group      queueGroup
 }
 
 // IsInBacklog reports whether a call that awaits a retry does so in the backlog.
@@ -47,7 +46,7 @@ type backlog struct {
 	budget budget
 	// inFlightCount is the number of calls with IsDeferred, and groupCounts that of each group.
 	inFlightCount int
-	groupCounts   [math.MaxUint8 + 1]int32
+	groupCounts   [firstOrderGroup + 1]int32
 	// peakCount is the greatest number of waiting calls since the backlog was last empty.
 	peakCount int
 }
@@ -68,7 +67,7 @@ func (s *Scheduler) queueBacklogRetries(now time.Duration) (nextTime time.Durati
 	for b.retries.entryCount > 0 {
 		index := s.findNextGroup(&b.retries, now, noGroupLimit)
 		first := b.retries.groups[index][0]
-		if now < first.time || s.isFailing[first.group] {
+		if now < first.time || s.isFailing[uint8(first.group)] {
 			break
 		}
 		b.retries.removeFirstEntry(index)
@@ -92,7 +91,7 @@ func (b *backlog) admitRetry(now time.Duration, retried *BacklogState) bool {
 	}
 	retried.IsDeferred = true
 	b.inFlightCount++
-	b.groupCounts[retried.group]++
+	b.groupCounts[retried.group.getWindowIndex()]++
 	return true
 }
 
@@ -101,7 +100,7 @@ func (s *Scheduler) EndAttempt(ended *BacklogState) {
 	if ended.IsDeferred {
 		ended.IsDeferred = false
 		s.backlog.inFlightCount--
-		s.backlog.groupCounts[ended.group]--
+		s.backlog.groupCounts[ended.group.getWindowIndex()]--
 	}
 }
 
@@ -121,7 +120,7 @@ func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (is
 	if !state.IsInBacklog(retryTime) {
 		return false
 	}
-	state.submitTime, state.group = delayed.SubmitTime, delayed.Group
+	state.submitTime, state.group = delayed.SubmitTime, delayed.getQueueGroup()
 	s.backlog.addRetry(delayed.makeEntry(retryTime))
 	s.budgetedRetries.addEntry(delayed.makeEntry(state.endTime))
 	return true

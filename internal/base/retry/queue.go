@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"bytes"
 	"container/heap"
 	"math"
 	"slices"
@@ -14,13 +13,13 @@ type retryQueue struct {
 	// groups has a heap for each group with an entry.
 	groups []entryHeap
 	// groupNumbers and firstTimes have the group and the earliest time of each heap, so that a search reads only adjacent memory.
-	groupNumbers []uint8
+	groupNumbers []queueGroup
 	firstTimes   []time.Duration
 	entryCount   int
 }
 
 func (q *retryQueue) addEntry(added entry) {
-	index := bytes.IndexByte(q.groupNumbers, added.group)
+	index := slices.Index(q.groupNumbers, added.group)
 	if index < 0 {
 		index, q.groups = len(q.groups), append(q.groups, nil)
 		q.groupNumbers, q.firstTimes = append(q.groupNumbers, added.group), append(q.firstTimes, Never)
@@ -37,10 +36,10 @@ const noGroupLimit = math.MaxInt
 func (s *Scheduler) findNextGroup(q *retryQueue, now time.Duration, groupLimit int) (nextIndex int) {
 	nextIndex, nextTime, isNextPreferred := -1, Never, false
 	for index, firstTime := range q.firstTimes {
-		if isNextPreferred && firstTime >= nextTime || int(s.backlog.groupCounts[q.groupNumbers[index]]) >= groupLimit {
+		if isNextPreferred && firstTime >= nextTime || int(s.backlog.groupCounts[q.groupNumbers[index].getWindowIndex()]) >= groupLimit {
 			continue
 		}
-		isPreferred := firstTime <= now && !s.isFailing[q.groupNumbers[index]]
+		isPreferred := firstTime <= now && !s.isFailing[uint8(q.groupNumbers[index])]
 		if isPreferred || !isNextPreferred && firstTime < nextTime {
 			nextIndex, nextTime, isNextPreferred = index, firstTime, isPreferred
 		}
@@ -58,16 +57,31 @@ func (q *retryQueue) removeFirstEntry(groupIndex int) {
 	q.entryCount--
 }
 
+// queueGroup is a Call.Group, plus firstOrderGroup for an order.
+type queueGroup uint16
+
+const firstOrderGroup = math.MaxUint8 + 1
+
+func (c *Call) getQueueGroup() queueGroup {
+	if c.IsOrder {
+		return firstOrderGroup + queueGroup(c.Group)
+	}
+	return queueGroup(c.Group)
+}
+
+// getWindowIndex counts all orders as one group, since those of a saturated book have many actors.
+func (g queueGroup) getWindowIndex() queueGroup { return min(g, firstOrderGroup) }
+
 // entry schedules the call with tag. It is obsolete once that call has left the wait after attemptCount attempts.
 type entry struct {
 	time         time.Duration
 	tag          uint64
 	attemptCount int
-	group        uint8
+	group        queueGroup
 }
 
 func (c *Call) makeEntry(retryTime time.Duration) entry {
-	return entry{time: retryTime, tag: c.Tag, attemptCount: c.AttemptCount, group: c.Group}
+	return entry{time: retryTime, tag: c.Tag, attemptCount: c.AttemptCount, group: c.getQueueGroup()}
 }
 
 // entryHeap is a heap.Interface with the earliest entry first.

@@ -46,7 +46,9 @@ func TestUnavailableShardDoesNotDelayTheRetriesOfOthers(t *testing.T) {
 func BenchmarkRetryQueue(b *testing.B) {
 	var queue retryQueue
 	var scheduler Scheduler
-	addEntry := func(index int) { queue.addEntry(entry{time: time.Duration(index), group: uint8(rand.Uint32())}) }
+	addEntry := func(index int) {
+		queue.addEntry(entry{time: time.Duration(index), group: queueGroup(uint8(rand.Uint32()))})
+	}
 	const entryCount = 100_000
 	for index := range entryCount {
 		addEntry(index)

@@ -24,7 +24,7 @@ type Call struct {
 	Group                uint8
 	AttemptCount         int
 	LastCode             meridianv1.Code
-	IsSession            bool
+	IsSession, IsOrder   bool
 	SubmitTime, Deadline time.Duration
 	Backlog              *BacklogState
 	// retryAfter is that of ScheduleRetry.

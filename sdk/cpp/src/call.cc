@@ -10,8 +10,8 @@ constexpr int kItemCounterBits = 48;
 std::uint32_t compute_book_slot(std::uint32_t commodity) { return compute_slot(std::uint64_t{1} << 63 | commodity); }
 
 std::size_t find_group(const v1::Request& request, std::uint32_t slot) {
-  const std::uint32_t commodity = request.action().place_order().commodity() | request.action().amend_order().commodity();
-  return std::min(commodity == 0 ? slot : compute_book_slot(commodity), kSlotCount - 1) * kGroupCount / kSlotCount;
+  const bool is_order = request.action().has_place_order() || request.action().has_amend_order();
+  return std::min(slot, kSlotCount - 1) * kGroupCount / kSlotCount + (is_order ? kGroupCount : 0);
 }
 
 // Returns kSlotCount, which no shard has, for a request that is never routed.

@@ -68,7 +68,7 @@ struct Call {
   bool has_caller_id = false;
   // The slot of the shard that serves the call first.
   std::uint32_t slot = 0;
-  // The retry group of slot or, for an order, of its book.
+  // The retry group of slot, plus kGroupCount for an order.
   std::size_t group = 0;
   Time submit_time, deadline;
 

@@ -62,14 +62,14 @@ void CallTable::set_leader(Call& call, Leader& leader) {
 void CallTable::set_deferred(Call& call) {
   if (std::exchange(call.is_deferred, true)) return;
   deferred_count_++;
-  group_deferred_counts_[call.group]++;
+  group_deferred_counts_[std::min(call.group, kGroupCount)]++;
 }
 
 void CallTable::end_attempt(Call& call) {
   if (std::exchange(call.leader, nullptr)) direct_count_--;
   if (!std::exchange(call.is_deferred, false)) return;
   deferred_count_--;
-  group_deferred_counts_[call.group]--;
+  group_deferred_counts_[std::min(call.group, kGroupCount)]--;
 }
 
 void CallTable::append_calls(std::string& batch, SendQueue& queue, const Leader* leader, Time now) {

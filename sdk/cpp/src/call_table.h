@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <unordered_map>
@@ -21,7 +22,7 @@ class CallTable {
   SendQueue& get_home_queue() { return home_queue_; }
   std::size_t get_direct_count() const { return direct_count_; }
   std::size_t get_deferred_count() const { return deferred_count_; }
-  std::size_t get_deferred_count(std::size_t group) const { return group_deferred_counts_[group]; }
+  std::size_t get_deferred_count(std::size_t group) const { return group_deferred_counts_[std::min(group, kGroupCount)]; }
 
   // Moves the first call of source to the table, and queues it.
   Call& add_call(CallList& source);
@@ -49,7 +50,8 @@ class CallTable {
   std::uint64_t next_tag_ = kFirstCallTag;
   SendQueue home_queue_;
   std::size_t direct_count_ = 0, deferred_count_ = 0;
-  std::array<std::uint32_t, kGroupCount> group_deferred_counts_{};
+  // All orders share the last element, since those of a saturated book have many actors.
+  std::array<std::uint32_t, kGroupCount + 1> group_deferred_counts_{};
 };
 
 }  // namespace meridian::internal

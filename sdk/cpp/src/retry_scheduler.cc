@@ -54,7 +54,7 @@ void RetryScheduler::Queue::remove_first_entry(std::size_t group) {
 Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) {
   Duration backoff = compute_backoff(policy_.min_backoff, policy_.max_backoff, call.result.attempt_count);
   if (call.kind == CallKind::kSession) backoff = std::min(backoff, kMaxSessionBackoff);
-  if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[call.group] = true;
+  if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[call.group % kGroupCount] = true;
   const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
   call.state = CallState::kAwaitingRetry;
   if (!add_to_backlog(call, now, retry_time, retry_after)) {
@@ -83,7 +83,7 @@ bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time, Durat
 }
 
 void RetryScheduler::add_answer(const Call& call) {
-  is_failing_[call.group] = false;
+  is_failing_[call.group % kGroupCount] = false;
   for (RetryBudget* budget : {&budget_, &backlog_budget_}) budget->add_answer(call.result.attempt_count > 1 || call.is_deferred);
 }
 
@@ -101,7 +101,7 @@ void RetryScheduler::queue_retries_for_batch(Time now) {
 Time RetryScheduler::queue_limited_retries(Time now) {
   while (backlog_.entry_count > 0) {
     const auto [group, first] = find_next_entry(backlog_, now);
-    if (now < first.time || is_failing_[group]) break;
+    if (now < first.time || is_failing_[group % kGroupCount]) break;
     backlog_.remove_first_entry(group);
     if (const Call* call = find_waiting_call(first)) backlog_by_age_.add_entry(*call, call->submit_time);
   }
@@ -121,7 +121,8 @@ std::pair<std::size_t, RetryScheduler::Entry> RetryScheduler::find_next_entry(co
                                                                               std::size_t group_limit) const {
   const auto next = std::ranges::min_element(retries.groups, {}, [&](const auto& group) {
     const Time time = group.second.top().time;
-    return std::tuple(table_.get_deferred_count(group.first) >= group_limit, time > now || is_failing_[group.first], time);
+    return std::tuple(table_.get_deferred_count(group.first) >= group_limit, time > now || is_failing_[group.first % kGroupCount],
+                      time);
   });
   return {next->first, next->second.top()};
 }

@@ -46,8 +46,8 @@ namespace Meridian.Internal
                 : request.ResolveRequest != null ? CallKind.Resolve
                 : IsRenewal || request.OpenSession != null || request.CloseSession != null || request.Subscribe != null ? CallKind.Session : CallKind.Read;
             ulong account = request.Action?.Actor ?? (request.Read?.Accounts.Count > 0 ? request.Read.Accounts[0].Account : 0);
-            uint commodity = request.Action?.PlaceOrder?.Commodity ?? request.Action?.AmendOrder?.Commodity ?? 0;
-            Group = (int)(Slots.ComputeSlot(commodity == 0 ? account : 1UL << 63 | commodity) * GroupCount / Slots.SlotCount);
+            bool isOrder = request.Action?.PlaceOrder != null || request.Action?.AmendOrder != null;
+            Group = (int)(Slots.ComputeSlot(account) * GroupCount / Slots.SlotCount) + (isOrder ? GroupCount : 0);
             Deadline = SubmitTime + (request.TimeoutMs == 0 ? options.RequestTimeout.TotalMilliseconds : request.TimeoutMs);
             EncodedRequest = request.ToByteArray();
         }
@@ -61,7 +61,7 @@ namespace Meridian.Internal
         /// <summary>The request ID is from the caller, who may have sent it before.</summary>
         public bool HasCallerId { get; }
 
-        /// <summary>Is the same for the calls of one shard, or of one part of a shard. That of an order is its book's.</summary>
+        /// <summary>Is the same for the calls of one shard, or of one part of a shard. That of an order is higher by <see cref="GroupCount"/>.</summary>
         public int Group { get; }
 
         public double SubmitTime { get; } = Clock.Now;

@@ -1,3 +1,4 @@
+using System;
 using System.Collections.Generic;
 using System.Linq;
 using Meridian.Protobuf;
@@ -17,6 +18,7 @@ namespace Meridian.Internal
         private readonly Dictionary<ulong, Call> _calls = new();
         // These wait for the next batch, the renewals first. The calls that have left the state Queued since are skipped.
         private readonly Queue<Call> _renewals = new(), _queue = new();
+        private readonly int[] _groupDeferredCounts = new int[Call.GroupCount + 1];
         private readonly Writer _batch = new();
         private readonly V1.Request _suffix = new();
         private ulong _lastTag = DialSettings.AdviceTag;
@@ -25,7 +27,8 @@ namespace Meridian.Internal
 
         public int DeferredCount { get; private set; }
 
-        public int[] GroupDeferredCounts { get; } = new int[Call.GroupCount];
+        /// <summary>Counts all orders as one group, since those of a saturated book have many actors.</summary>
+        public int GetDeferredCount(int group) => _groupDeferredCounts[Math.Min(group, Call.GroupCount)];
 
         public bool HasQueuedCalls => _renewals.Count + _queue.Count > 0;
 
@@ -64,7 +67,7 @@ namespace Meridian.Internal
         private void CountDeferredCall(Call call, int change)
         {
             DeferredCount += change;
-            GroupDeferredCounts[call.Group] += change;
+            _groupDeferredCounts[Math.Min(call.Group, Call.GroupCount)] += change;
         }
 
         /// <summary>Keeps the queues from growing during an outage.</summary>

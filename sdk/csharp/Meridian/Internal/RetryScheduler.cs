@@ -72,7 +72,7 @@ namespace Meridian.Internal
         {
             double backoff = Clock.ComputeBackoff(_options.MinBackoff.TotalMilliseconds, _options.MaxBackoff.TotalMilliseconds, call.AttemptCount);
             if (call.Kind == CallKind.Session) backoff = Math.Min(backoff, MaxSessionBackoff);
-            _isFailing[call.Group] |= call.LastCode != V1.Code.Unavailable;
+            _isFailing[call.Group % Call.GroupCount] |= call.LastCode != V1.Code.Unavailable;
             double retryAfter = call.LastRefusal!.Error!.RetryAfterMs, retryTime = now + Clock.AddJitter(Math.Max(backoff, retryAfter));
             _table.EndAttempt(call, CallState.AwaitingRetry);
             // Session calls, and the first retries after a change of leader, need no token.
@@ -100,7 +100,7 @@ namespace Meridian.Internal
         /// <summary>Counts a response without a 2xx code.</summary>
         public void AddAnswer(Call call)
         {
-            _isFailing[call.Group] = false;
+            _isFailing[call.Group % Call.GroupCount] = false;
             _budgetedRetries.Budget!.AddAnswer(call.AttemptCount > 1 || call.IsDeferred);
             _backlog.Budget!.AddAnswer(call.AttemptCount > 1 || call.IsDeferred);
         }
@@ -120,8 +120,8 @@ namespace Meridian.Internal
         {
             while (_backlog.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, _isFailing, _table.GroupDeferredCounts, int.MaxValue);
-                if (now < time || _isFailing[group]) break;
+                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, _isFailing, _table, int.MaxValue);
+                if (now < time || _isFailing[group % Call.GroupCount]) break;
                 _backlog.RemoveFirstEntry(group);
                 if (FindWaitingCall(tag, attemptCount) is { } call) _backlogByAge.AddEntry(call, call.SubmitTime);
             }
@@ -140,8 +140,8 @@ namespace Meridian.Internal
             bool isBacklog = retries.Budget == _backlog.Budget;
             while (retries.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, _isFailing, _table.GroupDeferredCounts, groupLimit);
-                if (_table.GroupDeferredCounts[group] >= groupLimit) break;
+                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, _isFailing, _table, groupLimit);
+                if (_table.GetDeferredCount(group) >= groupLimit) break;
                 if (FindWaitingCall(tag, attemptCount) is { } call)
                 {
                     if (now < time) return time;
@@ -175,13 +175,13 @@ namespace Meridian.Internal
             }
 
             /// <summary>A group that has <paramref name="groupLimit"/> deferred calls in flight comes last.</summary>
-            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, bool[] isFailing, int[] deferredCounts, int groupLimit)
+            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, bool[] isFailing, CallTable table, int groupLimit)
             {
                 (bool IsAtLimit, bool IsSecondary, double Time, int Group) next = (true, true, Clock.Never, 0);
                 foreach (var group in _groups)
                 {
                     double time = group.Value.Min.Time;
-                    (bool, bool, double, int) candidate = (deferredCounts[group.Key] >= groupLimit, time > now || isFailing[group.Key], time, group.Key);
+                    (bool, bool, double, int) candidate = (table.GetDeferredCount(group.Key) >= groupLimit, time > now || isFailing[group.Key % Call.GroupCount], time, group.Key);
                     if (candidate.CompareTo(next) < 0) next = candidate;
                 }
                 return (next.Group, _groups[next.Group].Min);
