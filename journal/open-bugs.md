@@ -11,6 +11,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | L36 | A backup writes below an unmounted share that `/etc/fstab` does not list. For `--follow`, only if the mount point has files or is a container's volume | [Narrowed](bugs/backup-started-on-unmounted-share.md#the-first-start). A confirmation of every first start was rejected for its cost | `FirstFollowerWritesToAMountPointWithFiles` |
 | O18 | A stricter catalog blocks a courier's delivery, or a job, that began before cluster version 8 | [Fixed for later ones](bugs/catalog-stranded-contracts.md) | `CatalogBlocksAContractFromBeforeTheUpgrade` |
 | | If 57a4dd7e took only a part of a mint that is now deferred, an earlier purchase of that wallet can count as refunded | [Both have the same record](bugs/correction-retained-the-wrong-chargeback.md). Two cases in the player's favour remain, by reading | `PartialLegacyChargebackHidesAnUnpaidRefund` |
+| | If 57a4dd7e reversed a sale to a vendor that is now deferred, and that left the buyer's wallet unchanged, a further plan returns the seller's chargeback. If the wallet was short, it still charges the rest | [Not attempted](bugs/correction-retained-the-wrong-chargeback.md): the simple fix takes deferred money | `LegacyReversalOfAnEvenVendorSaleIsUndone` |
 | | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
 | K21, K22 | A leader acts on damaged memory until it is outvoted, and some damage is never noticed | [One attempt for items](design/limits-of-replication.md#damaged-memory) escaped the work budget. A budgeted one is possible, and was not built. No check is complete | `ActionUsesADamagedItem` |
 | K29 | `TOLERATES` is too high if the idle links to all other relays of a cut pair are cut too | [Two options were examined](design/tolerance-with-cut-links.md#the-count-that-is-too-high-open), and none built | `CutToAnIdleRelayIsNotListed` |

@@ -30,6 +30,9 @@ The trace now marks those four deferrals, and amounts decide only how much of a 
 **Limit.** If an earlier plan took only a part of a deferred mint, and left an earlier purchase unrefunded, its record equals that of a plan which took more and paid the refund. The refund then counts as paid, so the account loses up to the faulty money that it had kept:
 `TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund`. By reading, a chargeback is returned if only the present rules defer its exchange, or if a second `apply` reversed a shared sale to a vendor.
 
+That tester found one more. If a vendor paid exactly the buyer's price, the earlier plan did not change that wallet, so the sale counts as not reversed, and the seller's chargeback is returned: `TestKnownIssueLegacyReversalOfAnEvenVendorSaleIsUndone`.
+Taking any account's earlier correction as proof would fix it, but would charge a buyer whose step had failed for goods that are now deferred. It was not built. A retained sale whose wallet was short also still charges the rest of its price.
+
 **Cost.** One more pass over the reversals of a plan, and about 80 bytes for each plain faulty mint of money.
 
 **Tests.** `checkPartialLegacyChargebackLowersNoRefund` and `checkLegacyChargebackOffsetsNoLaterSale` in `TestCorrections` fail without the fix. `checkNettedLegacyChargebackIsRetained` guards against the rejected option.

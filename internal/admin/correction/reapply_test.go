@@ -154,6 +154,23 @@ func TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
+// The vendor has paid the buyer's price, so the legacy plan changed only the seller's wallet.
+func TestKnownIssueLegacyReversalOfAnEvenVendorSaleIsUndone(t *testing.T) {
+	c := newTestCase(t, startWorld(t), 10)
+	expectedBalance := c.getBalance(c.first)
+	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0]).SetClaim(c.first, 7, c.first)
+	itemID := c.call(loot.Request()).Action.CreatedItemIds[0]
+	c.call(c.newSale(itemID, 300).Request())
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 300).Request())
+	c.applyCompletely()
+	var violation error
+	if balance := c.getBalance(c.first); balance != expectedBalance {
+		violation = fmt.Errorf("the seller has %d after the correction, expected %d", balance, expectedBalance)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 // The legacy plan has taken 700 and refunded 300 in one change of the wallet.
 func checkNettedLegacyChargebackIsRetained(c *testCase) {
 	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
