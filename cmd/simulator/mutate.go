@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -77,7 +78,7 @@ func runMutationTest(ctx context.Context, planted mutation.Mutation, output *log
 		return err
 	}
 	defer os.RemoveAll(outputDirectory)
-	if err := planted.ExpectTestFailure(ctx, moduleDirectory, outputDirectory, "./"+path.Dir(planted.File)); err != nil {
+	if err := planted.ExpectTestFailure(ctx, moduleDirectory, outputDirectory, "./"+cmp.Or(planted.TestPackage, path.Dir(planted.File))); err != nil {
 		return err
 	}
 	output.Printf("%s: caught by %s", planted.Name, planted.Test)

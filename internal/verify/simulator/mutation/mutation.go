@@ -34,6 +34,8 @@ type Mutation struct {
 	ExpectedViolation string `yaml:"expected_violation"`
 	// Test, if not empty, names a Go test that fails with the bug.
 	Test string
+	// TestPackage is the directory of Test, if that is not the directory of File.
+	TestPackage string `yaml:"test_package"`
 }
 
 // List returns all mutations.

@@ -1,5 +1,5 @@
 # Each mutation replaces the one occurrence of `original` in `file` with `mutated`, in a temporary copy.
-# A bug that seeds seldom reach also names a `test` in the package of its file, for `mutate --use-tests`.
+# A bug that seeds seldom reach also names a `test` in the package of its file or in `test_package`, for `mutate --use-tests`.
 - name: acknowledge-before-fsync
   expected_violation: "has lost synced log frames"
   target: ledger
@@ -897,6 +897,7 @@
   expected_violation: "checker: serial-order"
   target: ledger
   test: TestJobMintsExactlyTheOutputsThatItsStartAllowed
+  test_package: internal/ledger/shard
   file: internal/ledger/economy/catalog_exemptions.go
   original: "bytes.Equal(v.plan.legs[legIndex].account.getExemption(contract.Item), encodeJobExemption(outputs))"
   mutated: "len(v.plan.legs[legIndex].account.getExemption(contract.Item)) == len(encodeJobExemption(outputs))"
@@ -904,6 +905,7 @@
   expected_violation: "expected CODE_NOT_TRANSFERABLE"
   target: ledger
   test: TestCourierDeliversOnlyTheUnchangedPackageOfItsContract
+  test_package: internal/ledger/shard
   file: internal/ledger/economy/catalog_exemptions.go
   original: " && isPrecondition(&c.Operations[sent.operation-1])"
   mutated: ""
