@@ -551,6 +551,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A purchase's provenance scanned the seller's history once for each fill](bugs/provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](bugs/provenance-of-delivered-stacks.md)
 - [A provenance linked every input once for each output](bugs/provenance-of-many-outputs.md)
+- [A provenance was complete without its import](bugs/provenance-omitted-the-import.md)
 - [A provenance page had 28 MB instead of about 1 MiB](bugs/provenance-page-unbounded.md)
 - [A proxy's answers were taken for the store's](bugs/proxy-pages-taken-for-the-store.md)
 - [A continuous backup could prune the location of another cluster](bugs/prune-of-another-cluster.md)

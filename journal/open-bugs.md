@@ -28,6 +28,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | | Three nodes that share four cores commit 6 to 13% less than on 98d9846c | [Probably the cost of two fixes](measurements/limits-on-one-machine.md#three-times-the-capacity) | Only measured |
 | K60 | Slow readers hold their credential's response budget | [Two attempts failed](design/limits-of-security.md#slow-readers-k60). Spilling to disk was not attempted | `SlowJSONReadersHoldTheResponseBudget` |
 | K62 | With relays, a cut-off machine notices late if its peers on other machines are all in one rack | [Fixed otherwise](bugs/cut-off-rack-stays-healthy.md#a-machine-with-many-nodes-noticed-late) | `NodeThatUsesOneOtherRackNoticesIsolationLate` |
+| | In an SDK's backlog, the orders for other books wait behind those of a saturated one | [The rest is fixed](bugs/saturated-key-blocked-the-backlog.md). One attempt at this caused a regression, and was undone | `BacklogOfOneBookDelaysTheOrdersOfAnother` |
 | K68, K76 | In a lasting overload the clients of the slowest nodes bear the whole deficit | [Three attempts failed](design/backlog-and-refusals.md#what-stands-in-the-way) | `SlowerGatewayBearsAWholeDeficit` |
 
 ## No fix is possible
@@ -83,8 +84,9 @@ These verdicts are by reading too.
 | K7 | The loss is noticed from cluster version 8, unless the lost and the new messages all lack a timestamp | [Unsent message](bugs/acknowledgement-of-an-unsent-message.md#as-many-new-messages-as-were-lost) |
 | K19 | Only the last 64 MiB of an export are compared | [Resume](bugs/export-resume-kept-a-wrong-record.md) |
 | K61 | A response of which less than 64 KiB has arrived is still restarted, on a link below 26 kB/s | [Large transfers](bugs/consecutive-large-transfers.md) |
+| O18 | A job's start is not charged to a scope or a quota for its outputs, so before a stricter catalog an instance can register any quantity of what is then allowed. Each delivery is charged. No test | [Exemptions](bugs/catalog-stranded-contracts.md) |
 | O29 | Backups need the nodes' own addresses in the credentials or in `--address`, and the error says so | [Shared address](bugs/shared-advertised-address.md) |
-| | A client without a stream at a rotation's finish cannot tell its lockout from a stale address | [Refusal](bugs/sdk-missed-refusal-after-rotation.md) |
+| | A client that has no stream at a rotation's finish, or is paused across it, cannot tell its lockout from a stale address: `ClientWithoutAStreamMissesItsLockout` | [Refusal](bugs/sdk-missed-refusal-after-rotation.md) |
 | | A change of the replica count waits behind a stalled split, which the status names | [Stalled split](bugs/splits-behind-a-stalled-one.md) |
 
 ## The other known issues
@@ -124,6 +126,7 @@ The failures that were never explained are in [lost failures](bugs/lost-failures
 - In a first run at 240,000/s on a new guest, the followers seemed to fall behind for 4 s and then took all CPU for 15 s. Seen once.
 - No split checks the free disk space, although its halves rewrite their rows. By reading.
 - A read of an account with an evicted book is logged, and so passes [the queue of cold reads](bugs/reads-of-evicted-books-stalled-a-shard.md). A batch of them delayed others by 0.2 to 0.6 s.
+- One session was still renewable 63 s after a lockout, against a bound of about 60.5 s, on a busy machine. Seen once.
 - The warning about two topologies outlasts the removal of the other history's nodes. Seen by one tester.
 - One cluster with delayed links did not settle for two minutes, with a lasting detour. One notification near a lease's end, during a pause, was missing, probably as documented. Seen once each.
 - No tester has confirmed a power loss during a follower's own checkpoint, or tried a real failed sync, forks with mixed binaries, or a quota under clock faults.
