@@ -86,7 +86,7 @@ These verdicts are by reading too.
 | K61 | A response of which less than 64 KiB has arrived is still restarted, on a link below 26 kB/s | [Large transfers](bugs/consecutive-large-transfers.md) |
 | O18 | A job's start is not charged to a scope or a quota for its outputs, so before a stricter catalog an instance can register any quantity of what is then allowed. Each delivery is charged. No test | [Exemptions](bugs/catalog-stranded-contracts.md) |
 | O29 | Backups need the nodes' own addresses in the credentials or in `--address`, and the error says so | [Shared address](bugs/shared-advertised-address.md) |
-| | A client that has no stream at a rotation's finish, or is paused across it, cannot tell its lockout from a stale address: `ClientWithoutAStreamMissesItsLockout` | [Refusal](bugs/sdk-missed-refusal-after-rotation.md) |
+| | A client that has no stream at a rotation's finish cannot tell its lockout from a stale address: `ClientWithoutAStreamMissesItsLockout` | [Refusal](bugs/sdk-missed-refusal-after-rotation.md) |
 | | A change of the replica count waits behind a stalled split, which the status names | [Stalled split](bugs/splits-behind-a-stalled-one.md) |
 
 ## The other known issues
