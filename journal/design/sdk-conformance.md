@@ -106,3 +106,20 @@ Each of the eleven new tests that no old SDK failed, and three of the durations,
 | 9 to 11 | `sessions`, `cluster_sessions` |
 | 12 | `calls`, `builders`, `contracts` |
 | Notifications | `notifications`, `cluster_sessions` |
+
+## Repeats and ThreadSanitizer
+
+The whole suite, with all SDKs, passed 20 times in a row on 16 shared cores. The machine's load average was 12 to 67, and below 30 in the last seven runs. One trial was discarded, after a stall of 126 ms.
+That was before the last change of the retry groups, and before the third fix below. An earlier version, with the refused trials, passed 20 times at a load of 54 to 159.
+
+Other runs found three faults of earlier tests. Each fix keeps the assertions.
+
+| Test | Load | Cause | Fix |
+|---|---|---|---|
+| `TestClientReturnsToItsPreferredNode` | About 130 | By reading, the dial of the second node took over 250 ms, so the client also dialed the first, which won | The first node refuses connections until the failover has ended |
+| The C++ and C# tests of an overflow's gap | 290 | They counted the node's own gaps after changes of leader | They count only the SDK's gap, and start again if a node reports one for their account |
+| `TestCallOfAFormerConnectionIsRepeatedIfThatFails`, in CI | About 90 | As in the first row: a scripted node that had announced its stop still accepted the client | It refuses connections, as a real one does |
+
+With 400 ms added to each handshake of the other nodes, that last test and two others failed before the fix, and pass with it. `TestFailoverResendsPendingCalls` still fails then, since it allows only two slow dials in a row.
+
+With `CXXFLAGS="-fsanitize=thread -g1 -Wno-tsan"`, the C++ driver, tests and example had no report in four runs of the suite. GCC 12 warns that it does not model Asio's fences, hence the last flag. OpenSSL and protobuf were not instrumented.

@@ -19,6 +19,13 @@ func (d *driver) waitUntilOn(node *scriptedNode) {
 	waitUntil(d.t, "a connection to "+node.address, func() bool { return d.getAddress() == node.address })
 }
 
+// announceStop also makes the node refuse new connections, as a stopping node does. A client whose dial of another node is slow dials
+// this one too.
+func (a *attempt) announceStop() {
+	a.node.isDown.Store(true)
+	sendBatch(a.stream, &meridianv1.ResponseBatch{IsStopping: true})
+}
+
 // commitOn requires that a new action goes to node.
 func (c *scriptedCluster) commitOn(d *driver, node *scriptedNode) {
 	c.t.Helper()
@@ -46,7 +53,7 @@ func TestMoveInterruptsNoCall(t *testing.T) {
 	t.Parallel()
 	for name, sendAway := range map[string]func(c *scriptedCluster, pending *attempt){
 		"is_stopping": func(_ *scriptedCluster, pending *attempt) {
-			sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+			pending.announceStop()
 		},
 		"should_leave": func(c *scriptedCluster, _ *attempt) {
 			c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address}, ShouldLeave: true, MoveWithinMs: 100})
@@ -92,7 +99,7 @@ func TestLargeTransferPostponesAMoveUnlessTheNodeStops(t *testing.T) {
 			d.runCommand(message{Name: "flush"})
 			pending := c.receiveAttempt()
 			if isStopping {
-				sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+				pending.announceStop()
 				d.waitUntilOn(c.nodes[1])
 			} else {
 				c.nodes[0].setAdvice(&meridianv1.NodeAdvice{Addresses: []string{c.nodes[1].address, c.nodes[0].address}, MoveWithinMs: 100})
@@ -119,7 +126,7 @@ func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
 				// The connection's longest life, of 20 timeouts, exceeds that of the test.
 				d := c.connectToSeed(tested, clientOptions{FailoverTimeoutMs: 4000})
 				call, pending := d.submitRequest(newGrant(player)), c.receiveAttempt()
-				sendBatch(pending.stream, &meridianv1.ResponseBatch{IsStopping: true})
+				pending.announceStop()
 				d.waitUntilOn(c.nodes[1])
 				injectFault(c.nodes[0])
 				c.receiveRetry(pending, c.nodes[1]).sendSuccess()
