@@ -210,6 +210,7 @@ Runs, profiles and checks, with the worse results too.
 - [How long the largest requests hold a shard](measurements/largest-requests.md)
 - [Limits on one machine](measurements/limits-on-one-machine.md)
 - [Limits on twelve machines](measurements/limits-on-twelve-machines.md)
+- [Checks of the fixes of cluster version 8](measurements/checks-of-cluster-version-8.md)
 
 ## Bugs
 
