@@ -47,7 +47,7 @@ func runFiniteFeed(t *testing.T, feed waitingFeed) (duration time.Duration, err 
 
 func TestWaitForItsTurnDoesNotEndAFiniteFeed(t *testing.T) {
 	_, err := runFiniteFeed(t, waitingFeed{
-		getDuration: func(attempt int64) time.Duration { return time.Duration(1-attempt%2) * 130 * time.Second },
+		getDuration: func(attempt int64) time.Duration { return time.Duration(attempt-1) * 5 * time.Minute },
 		finish: func(_ context.Context, attempt int64) error {
 			if attempt < 3 {
 				return errors.New("the node is stopping")
@@ -61,7 +61,7 @@ func TestWaitForItsTurnDoesNotEndAFiniteFeed(t *testing.T) {
 }
 
 func TestFiniteFeedThatNeverAdvancesEndsDespiteEmptyBatches(t *testing.T) {
-	for _, waitDuration := range []time.Duration{2 * time.Second, 70 * time.Second} {
+	for _, waitDuration := range []time.Duration{2 * time.Second, 30 * time.Second, 5 * time.Minute} {
 		t.Run(waitDuration.String(), func(t *testing.T) {
 			duration, err := runFiniteFeed(t, waitingFeed{
 				getDuration: func(int64) time.Duration { return waitDuration },

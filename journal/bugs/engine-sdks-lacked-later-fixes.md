@@ -5,7 +5,7 @@
 | Symptom | Fix | Conformance test that failed |
 |---|---|---|
 | Progress showed only in whole TLS records, so below about 80 kB/s a healthy node looked silent | Reads of the socket count | `TestProgressWithinATLSRecordCausesNoFailover` |
-| If the renewal link's node answered no renewal, the client dialed that node again, and never a third | The dial starts after that node | `TestRenewalLinkLeavesANodeThatAnswersNoRenewal` |
+| If the renewal link's node answered no renewal, the client dialed that node again, and never a third | The dial starts after that node | `TestRenewalLinkLeavesANodeThatStopsAnswering` |
 | A client changed nodes although a renewal had succeeded during the dial | That abandons the dial | `TestSuccessfulRenewalAbandonsTheDialOfAnotherNode` |
 | After a failover it waited 10 to 15 s to return to a much better node, instead of 4 to 5 times `move_within_ms` | Go's rule | The duration "Return delay for an advised node" |
 | C++ subscribed again after 10 ms instead of 100 ms | Go's delay | The duration "Resubscription delay" |

@@ -120,6 +120,9 @@ Other runs found three faults of earlier tests. Each fix keeps the assertions.
 | The C++ and C# tests of an overflow's gap | 290 | They counted the node's own gaps after changes of leader | They count only the SDK's gap, and start again if a node reports one for their account |
 | `TestCallOfAFormerConnectionIsRepeatedIfThatFails`, in CI | About 90 | As in the first row: a scripted node that had announced its stop still accepted the client | It refuses connections, as a real one does |
 
+An independent reviewer (a model) showed that the third fix no longer caught an SDK that dials the stopping node first, so `TestClientOfAStoppingNodeDialsAnotherFirst` does.
+The same review noted that no case has a node that answers no renewal at all: `TestRenewalLinkLeavesANodeThatStopsAnswering` lets it answer one, which ends the doubling of the dials' intervals.
+
 With 400 ms added to each handshake of the other nodes, that last test and two others failed before the fix, and pass with it. `TestFailoverResendsPendingCalls` still fails then, since it allows only two slow dials in a row.
 
 With `CXXFLAGS="-fsanitize=thread -g1 -Wno-tsan"`, the C++ driver, tests and example had no report in four runs of the suite. GCC 12 warns that it does not model Asio's fences, hence the last flag. OpenSSL and protobuf were not instrumented.

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -134,6 +135,25 @@ func TestCallOfAFormerConnectionIsRepeatedIfThatFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientOfAStoppingNodeDialsAnotherFirst(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		runUnlessStalled(t, func(t *testing.T) error {
+			c := startScriptedCluster(t, 2)
+			c.connectToSeed(tested, clientOptions{FailoverTimeoutMs: 4000}).submitRequest(newGrant(player))
+			stream := c.receiveAttempt().stream
+			stoppingCount, otherCount := c.nodes[0].connectionCount.Load(), c.nodes[1].connectionCount.Load()
+			sendBatch(stream, &meridianv1.ResponseBatch{IsStopping: true})
+			waitUntil(t, "a new connection", func() bool {
+				return c.nodes[0].connectionCount.Load()+c.nodes[1].connectionCount.Load() > stoppingCount+otherCount
+			})
+			if c.nodes[1].connectionCount.Load() == otherCount {
+				return errors.New("the first new connection is to the stopping node, expected the other")
+			}
+			return nil
+		})
+	})
 }
 
 func TestClientStaysUnlessTheAdvisedNodeNamesItself(t *testing.T) {

@@ -183,7 +183,7 @@ func TestRenewalLinkReportsTheRevocation(t *testing.T) {
 	})
 }
 
-func TestRenewalLinkLeavesANodeThatAnswersNoRenewal(t *testing.T) {
+func TestRenewalLinkLeavesANodeThatStopsAnswering(t *testing.T) {
 	runInParallel(t, func(t *testing.T, tested sdk) {
 		c := startScriptedCluster(t, 3)
 		calls, attempts := c.submitBehindFailingRenewals(tested, 1)
