@@ -28,7 +28,7 @@ type frozenOrder struct {
 // findConfirmation returns the first successful response to the freeze s, or nil. GetTransaction is not
 // one: it shows a freeze from its commit.
 func (v *verification) findConfirmation(s *step) (first *call) {
-	for c := range v.requests.iterateChain(v.requests.findFirstIndex(newRequestKey(s.record.Actor, s.record.RequestId))) {
+	for c := range v.requests.iterateChain(v.requests.findFirstIndex(v.requests.getRecordKey(s.record))) {
 		if c.succeeded() && c.kind != callGetTransaction {
 			first = selectFirstReturn(first, c)
 		}
