@@ -267,6 +267,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker reported a resolved `open_session` as a lost action](bugs/checker-resolved-sessions.md)
 - [The checker applied `without_session` to an instance](bugs/checker-role-of-a-resolution.md)
 - [The checker could not read a history across a restore](bugs/checker-slices-at-a-restore.md)
+- [The checker took another request for the success of a freeze](bugs/checker-took-another-request-for-a-freeze.md)
 - [A client with a session never left a node whose link was slow](bugs/client-stayed-on-slow-node.md)
 - [The search for a location's cluster ID stopped a running backup](bugs/cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](bugs/cluster-created-twice.md)
@@ -590,6 +591,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A program that followed the SDK's manual looped on code 105](bugs/request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](bugs/request-input-budget.md)
 - [History queries delayed actions on nodes with an archive](bugs/request-lookups-behind-history-queries.md)
+- [A local node's reserved port was in use](bugs/reserved-port-was-in-use.md)
 - [Resolve returned an instance's result to a service](bugs/resolve-of-a-shared-id.md)
 - [A response that began during the dial of another node was aborted](bugs/response-began-during-dial.md)
 - [A plain restart counted as a reboot](bugs/restart-counted-as-reboot.md)

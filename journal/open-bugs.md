@@ -124,6 +124,7 @@ The failures that were never explained are in [lost failures](bugs/lost-failures
 - Not tried: a power loss with the store's deferred syncs, and two results of one request ID across a merge.
 - In a step to 600,000/s on twelve machines, a few calls of every second waited until the load ended, for up to 40 s, while the p99 was below 1 s. See [the runs](measurements/limits-on-twelve-machines.md). Sixteen simulated runs did not show it.
 - In a first run at 240,000/s on a new guest, the followers seemed to fall behind for 4 s and then took all CPU for 15 s. Seen once.
+- A local node once found [its reserved port in use](bugs/reserved-port-was-in-use.md). The fix is for a cause found by reading.
 - No split checks the free disk space, although its halves rewrite their rows. By reading.
 - A read of an account with an evicted book is logged, and so passes [the queue of cold reads](bugs/reads-of-evicted-books-stalled-a-shard.md). A batch of them delayed others by 0.2 to 0.6 s.
 - One session was still renewable 63 s after a lockout, against a bound of about 60.5 s, on a busy machine. Seen once.

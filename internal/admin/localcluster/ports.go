@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -43,11 +45,21 @@ func ReserveFreeAddress() (string, error) {
 		if !tryReserveAddress(address) {
 			continue
 		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			return address, listener.Close()
+		if isTCPPortFree(address) {
+			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port from %d to %d in %d attempts", firstPort, firstPort+portCount-1, maxPortAttemptCount)
+}
+
+func isTCPPortFree(address string) bool {
+	// A process that is forked meanwhile would keep the listener until its exec. On other systems, net.Listen may take this lock itself.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }
 
 func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
