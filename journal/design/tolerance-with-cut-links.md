@@ -14,19 +14,10 @@ Stopping the third node then ended all commits. The status counted healthy voter
 | Which failure breaks a cut pair | That of the relay in use. A cluster of six would report 0 for a cut that any of four nodes can bridge. | The loss of every rack with a node that is linked to both. |
 | `status --wait` | Failing for any cut. A harmless one would block a rolling restart. | It fails only while a cut lowers a group's count. |
 
-The count is now a search over sets of racks, at most two deep, in place of a greedy subtraction. It ignores paths through two relays, so it can be too low. A cut between
-a voter and a node outside its groups is seen only while that link is in use, so the count can be too high if every such relay is cut too.
+The count is now a search over sets of racks, at most two deep, in place of a greedy subtraction. It ignores paths through two relays, so it can be too low.
+It first took every unlisted link for intact, and [was too high](../bugs/tolerance-counted-a-cut-relay.md) if an idle one was cut. It now counts only confirmed relays.
 
 ## Cost and tests
 
 Two packets a second from each end of an idle pair, by construction; not measured. `TestCutOfAnIdleWatchedLinkIsListedUntilItsRepair` and
 `TestToleratedFailuresCountTheRelaysOfCutLinks`. On real processes, `status --wait` now fails for the cluster above.
-
-## The count that is too high (open)
-
-`TestKnownIssueCutToAnIdleRelayIsNotListed` shows the cut that nobody lists. The status then still warns of the cut between the voters. Two fixes were examined by reading, and neither was built.
-
-| Option | Obstacle |
-|---|---|
-| While it has a detour to a voter, a node watches all its candidates for a relay | Those include removed nodes, whose silence counts toward the node's own isolation. Beyond eight neighbours, the status does not know which nodes are candidates |
-| Count only relays that share a group with both ends | It is the option rejected above: a spare node would never count, so a harmless cut would block a rolling restart |

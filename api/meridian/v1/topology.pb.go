@@ -280,6 +280,8 @@ type NodeUsage struct {
 	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
 	// The nodes that this one reaches only through a third, because the link is cut, slow or lossy.
 	DetouredPeers []uint32 `protobuf:"varint,50,rep,packed,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
+	// One element for each of detoured_peers. Earlier releases report none.
+	ConfirmedRelays []*ConfirmedRelays `protobuf:"bytes,51,rep,name=confirmed_relays,json=confirmedRelays,proto3" json:"confirmed_relays,omitempty"`
 	// The replicas that the process has closed because they were outvoted, or a row in memory had a wrong checksum.
 	DamagedStatesTotal uint64 `protobuf:"varint,60,opt,name=damaged_states_total,json=damagedStatesTotal,proto3" json:"damaged_states_total,omitempty"`
 	// The groups of which the node keeps the files of an obsolete history, which old disks of former voters had continued.
@@ -547,6 +549,13 @@ func (x *NodeUsage) GetDetouredPeers() []uint32 {
 	return nil
 }
 
+func (x *NodeUsage) GetConfirmedRelays() []*ConfirmedRelays {
+	if x != nil {
+		return x.ConfirmedRelays
+	}
+	return nil
+}
+
 func (x *NodeUsage) GetDamagedStatesTotal() uint64 {
 	if x != nil {
 		return x.DamagedStatesTotal
@@ -631,6 +640,59 @@ func (x *NodeUsage) GetCollectionsTotal() uint64 {
 	return 0
 }
 
+// ConfirmedRelays names the nodes that have, in the last few seconds, passed a probe to peer and its reply, each on direct links.
+type ConfirmedRelays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          uint32                 `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Relays        []uint32               `protobuf:"varint,2,rep,packed,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmedRelays) Reset() {
+	*x = ConfirmedRelays{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmedRelays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmedRelays) ProtoMessage() {}
+
+func (x *ConfirmedRelays) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmedRelays.ProtoReflect.Descriptor instead.
+func (*ConfirmedRelays) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfirmedRelays) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *ConfirmedRelays) GetRelays() []uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 // ShardLoad is what a shard's leader measured in the last second or less. It omits bulk work, such as imports.
 type ShardLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +712,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +724,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +737,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardLoad) GetCommandRate() float32 {
@@ -725,7 +787,7 @@ type SlotLoad struct {
 
 func (x *SlotLoad) Reset() {
 	*x = SlotLoad{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +799,7 @@ func (x *SlotLoad) String() string {
 func (*SlotLoad) ProtoMessage() {}
 
 func (x *SlotLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +812,7 @@ func (x *SlotLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotLoad.ProtoReflect.Descriptor instead.
 func (*SlotLoad) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlotLoad) GetLastSlot() uint32 {
@@ -790,7 +852,7 @@ type PlacementPolicy struct {
 
 func (x *PlacementPolicy) Reset() {
 	*x = PlacementPolicy{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +864,7 @@ func (x *PlacementPolicy) String() string {
 func (*PlacementPolicy) ProtoMessage() {}
 
 func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +877,7 @@ func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementPolicy.ProtoReflect.Descriptor instead.
 func (*PlacementPolicy) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlacementPolicy) GetVersion() uint64 {
@@ -880,7 +942,7 @@ type PlacementChange struct {
 
 func (x *PlacementChange) Reset() {
 	*x = PlacementChange{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +954,7 @@ func (x *PlacementChange) String() string {
 func (*PlacementChange) ProtoMessage() {}
 
 func (x *PlacementChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +967,7 @@ func (x *PlacementChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementChange.ProtoReflect.Descriptor instead.
 func (*PlacementChange) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlacementChange) GetTime() int64 {
@@ -936,7 +998,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slowness) GetSignal() string {
@@ -996,7 +1058,7 @@ type DuplicateProcess struct {
 
 func (x *DuplicateProcess) Reset() {
 	*x = DuplicateProcess{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1070,7 @@ func (x *DuplicateProcess) String() string {
 func (*DuplicateProcess) ProtoMessage() {}
 
 func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1083,7 @@ func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
 func (*DuplicateProcess) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DuplicateProcess) GetNode() uint32 {
@@ -1072,7 +1134,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1146,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1159,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -1223,7 +1285,7 @@ type TopologyBranch struct {
 
 func (x *TopologyBranch) Reset() {
 	*x = TopologyBranch{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1297,7 @@ func (x *TopologyBranch) String() string {
 func (*TopologyBranch) ProtoMessage() {}
 
 func (x *TopologyBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1310,7 @@ func (x *TopologyBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyBranch.ProtoReflect.Descriptor instead.
 func (*TopologyBranch) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopologyBranch) GetVersion() uint64 {
@@ -1308,7 +1370,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1382,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1395,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -1407,7 +1469,7 @@ type AuthorityState struct {
 
 func (x *AuthorityState) Reset() {
 	*x = AuthorityState{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1481,7 @@ func (x *AuthorityState) String() string {
 func (*AuthorityState) ProtoMessage() {}
 
 func (x *AuthorityState) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1494,7 @@ func (x *AuthorityState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityState.ProtoReflect.Descriptor instead.
 func (*AuthorityState) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorityState) GetVersion() uint64 {
@@ -1467,7 +1529,7 @@ type WrongAddress struct {
 
 func (x *WrongAddress) Reset() {
 	*x = WrongAddress{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1541,7 @@ func (x *WrongAddress) String() string {
 func (*WrongAddress) ProtoMessage() {}
 
 func (x *WrongAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1554,7 @@ func (x *WrongAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongAddress.ProtoReflect.Descriptor instead.
 func (*WrongAddress) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WrongAddress) GetNode() uint32 {
@@ -1538,7 +1600,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1612,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1625,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -1638,7 +1700,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1712,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1725,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -1762,7 +1824,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1836,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1849,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1910,7 +1972,7 @@ type ShardMerge struct {
 
 func (x *ShardMerge) Reset() {
 	*x = ShardMerge{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1984,7 @@ func (x *ShardMerge) String() string {
 func (*ShardMerge) ProtoMessage() {}
 
 func (x *ShardMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +1997,7 @@ func (x *ShardMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMerge.ProtoReflect.Descriptor instead.
 func (*ShardMerge) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardMerge) GetId() uint64 {
@@ -1982,7 +2044,7 @@ type RetiredShard struct {
 
 func (x *RetiredShard) Reset() {
 	*x = RetiredShard{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2056,7 @@ func (x *RetiredShard) String() string {
 func (*RetiredShard) ProtoMessage() {}
 
 func (x *RetiredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[18]
+	mi := &file_meridian_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2069,7 @@ func (x *RetiredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredShard.ProtoReflect.Descriptor instead.
 func (*RetiredShard) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetiredShard) GetId() uint32 {
@@ -2059,7 +2121,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2133,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[19]
+	mi := &file_meridian_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2146,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MergeRequest) GetLower() uint32 {
@@ -2126,7 +2188,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2200,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[20]
+	mi := &file_meridian_v1_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2213,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -2178,7 +2240,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2252,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[21]
+	mi := &file_meridian_v1_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2265,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -2243,7 +2305,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2317,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[22]
+	mi := &file_meridian_v1_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2330,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -2387,7 +2449,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2461,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[23]
+	mi := &file_meridian_v1_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2474,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2614,7 +2676,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2688,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[24]
+	mi := &file_meridian_v1_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2701,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -2727,7 +2789,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[25]
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2801,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[25]
+	mi := &file_meridian_v1_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2814,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -2866,7 +2928,7 @@ type ForkSummary struct {
 
 func (x *ForkSummary) Reset() {
 	*x = ForkSummary{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2940,7 @@ func (x *ForkSummary) String() string {
 func (*ForkSummary) ProtoMessage() {}
 
 func (x *ForkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[26]
+	mi := &file_meridian_v1_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2953,7 @@ func (x *ForkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkSummary.ProtoReflect.Descriptor instead.
 func (*ForkSummary) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForkSummary) GetHasChangedShards() bool {
@@ -2922,7 +2984,7 @@ type UpdateCursor struct {
 
 func (x *UpdateCursor) Reset() {
 	*x = UpdateCursor{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +2996,7 @@ func (x *UpdateCursor) String() string {
 func (*UpdateCursor) ProtoMessage() {}
 
 func (x *UpdateCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[27]
+	mi := &file_meridian_v1_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3009,7 @@ func (x *UpdateCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCursor.ProtoReflect.Descriptor instead.
 func (*UpdateCursor) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateCursor) GetBaseVersion() uint64 {
@@ -2981,7 +3043,7 @@ type UpdatePart struct {
 
 func (x *UpdatePart) Reset() {
 	*x = UpdatePart{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3055,7 @@ func (x *UpdatePart) String() string {
 func (*UpdatePart) ProtoMessage() {}
 
 func (x *UpdatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[28]
+	mi := &file_meridian_v1_topology_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3068,7 @@ func (x *UpdatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePart.ProtoReflect.Descriptor instead.
 func (*UpdatePart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdatePart) GetStart() *UpdateCursor {
@@ -3056,7 +3118,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[29]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3130,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[29]
+	mi := &file_meridian_v1_topology_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3143,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{29}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -3361,7 +3423,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[30]
+	mi := &file_meridian_v1_topology_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3435,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[30]
+	mi := &file_meridian_v1_topology_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3448,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -3433,7 +3495,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[31]
+	mi := &file_meridian_v1_topology_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3507,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[31]
+	mi := &file_meridian_v1_topology_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3520,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{31}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -3511,7 +3573,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"NodeBinary\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xaf\x0e\n" +
+	"\x0elatest_version\x18\x03 \x01(\rR\rlatestVersion\"\xf8\x0e\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -3546,7 +3608,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x11history_days_left\x18! \x01(\x02R\x0fhistoryDaysLeft\x124\n" +
 	"\x16deferred_history_bytes\x18$ \x01(\x04R\x14deferredHistoryBytes\x12N\n" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\x12%\n" +
-	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x120\n" +
+	"\x0edetoured_peers\x182 \x03(\rR\rdetouredPeers\x12G\n" +
+	"\x10confirmed_relays\x183 \x03(\v2\x1c.meridian.v1.ConfirmedRelaysR\x0fconfirmedRelays\x120\n" +
 	"\x14damaged_states_total\x18< \x01(\x04R\x12damagedStatesTotal\x12'\n" +
 	"\x0fobsolete_groups\x18= \x03(\rR\x0eobsoleteGroups\x12<\n" +
 	"\x1aconflicting_topology_nodes\x18> \x03(\rR\x18conflictingTopologyNodes\x12B\n" +
@@ -3560,7 +3623,10 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
 	"busy_cores\x18G \x01(\x02R\tbusyCores\x12+\n" +
 	"\x11unavailable_cores\x18H \x01(\x02R\x10unavailableCores\x12+\n" +
-	"\x11collections_total\x18R \x01(\x04R\x10collectionsTotal\"\xba\x01\n" +
+	"\x11collections_total\x18R \x01(\x04R\x10collectionsTotal\"=\n" +
+	"\x0fConfirmedRelays\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x16\n" +
+	"\x06relays\x18\x02 \x03(\rR\x06relays\"\xba\x01\n" +
 	"\tShardLoad\x12!\n" +
 	"\fcommand_rate\x18\x01 \x01(\x02R\vcommandRate\x12\x1b\n" +
 	"\tread_rate\x18\x02 \x01(\x02R\breadRate\x12#\n" +
@@ -3830,96 +3896,98 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
 	(*NodeBinary)(nil),       // 2: meridian.v1.NodeBinary
 	(*NodeUsage)(nil),        // 3: meridian.v1.NodeUsage
-	(*ShardLoad)(nil),        // 4: meridian.v1.ShardLoad
-	(*SlotLoad)(nil),         // 5: meridian.v1.SlotLoad
-	(*PlacementPolicy)(nil),  // 6: meridian.v1.PlacementPolicy
-	(*PlacementChange)(nil),  // 7: meridian.v1.PlacementChange
-	(*Slowness)(nil),         // 8: meridian.v1.Slowness
-	(*DuplicateProcess)(nil), // 9: meridian.v1.DuplicateProcess
-	(*Topology)(nil),         // 10: meridian.v1.Topology
-	(*TopologyBranch)(nil),   // 11: meridian.v1.TopologyBranch
-	(*ClusterSettings)(nil),  // 12: meridian.v1.ClusterSettings
-	(*AuthorityState)(nil),   // 13: meridian.v1.AuthorityState
-	(*WrongAddress)(nil),     // 14: meridian.v1.WrongAddress
-	(*RestoreSource)(nil),    // 15: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 16: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 17: meridian.v1.GroupRecord
-	(*ShardMerge)(nil),       // 18: meridian.v1.ShardMerge
-	(*RetiredShard)(nil),     // 19: meridian.v1.RetiredShard
-	(*MergeRequest)(nil),     // 20: meridian.v1.MergeRequest
-	(*InitialVoter)(nil),     // 21: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 22: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 23: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 24: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 25: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 26: meridian.v1.TopologyMessage
-	(*ForkSummary)(nil),      // 27: meridian.v1.ForkSummary
-	(*UpdateCursor)(nil),     // 28: meridian.v1.UpdateCursor
-	(*UpdatePart)(nil),       // 29: meridian.v1.UpdatePart
-	(*TopologyRequest)(nil),  // 30: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 31: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 32: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 33: meridian.v1.Credential
+	(*ConfirmedRelays)(nil),  // 4: meridian.v1.ConfirmedRelays
+	(*ShardLoad)(nil),        // 5: meridian.v1.ShardLoad
+	(*SlotLoad)(nil),         // 6: meridian.v1.SlotLoad
+	(*PlacementPolicy)(nil),  // 7: meridian.v1.PlacementPolicy
+	(*PlacementChange)(nil),  // 8: meridian.v1.PlacementChange
+	(*Slowness)(nil),         // 9: meridian.v1.Slowness
+	(*DuplicateProcess)(nil), // 10: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 11: meridian.v1.Topology
+	(*TopologyBranch)(nil),   // 12: meridian.v1.TopologyBranch
+	(*ClusterSettings)(nil),  // 13: meridian.v1.ClusterSettings
+	(*AuthorityState)(nil),   // 14: meridian.v1.AuthorityState
+	(*WrongAddress)(nil),     // 15: meridian.v1.WrongAddress
+	(*RestoreSource)(nil),    // 16: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 17: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 18: meridian.v1.GroupRecord
+	(*ShardMerge)(nil),       // 19: meridian.v1.ShardMerge
+	(*RetiredShard)(nil),     // 20: meridian.v1.RetiredShard
+	(*MergeRequest)(nil),     // 21: meridian.v1.MergeRequest
+	(*InitialVoter)(nil),     // 22: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 23: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 24: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 25: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 26: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 27: meridian.v1.TopologyMessage
+	(*ForkSummary)(nil),      // 28: meridian.v1.ForkSummary
+	(*UpdateCursor)(nil),     // 29: meridian.v1.UpdateCursor
+	(*UpdatePart)(nil),       // 30: meridian.v1.UpdatePart
+	(*TopologyRequest)(nil),  // 31: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 32: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 33: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 34: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	9,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	14, // 1: meridian.v1.NodeUsage.wrong_addresses:type_name -> meridian.v1.WrongAddress
-	8,  // 2: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
-	5,  // 3: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
-	12, // 4: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	16, // 5: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	17, // 6: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	22, // 7: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	11, // 8: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
-	6,  // 9: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
-	19, // 10: meridian.v1.Topology.retired_shards:type_name -> meridian.v1.RetiredShard
-	13, // 11: meridian.v1.Topology.authority:type_name -> meridian.v1.AuthorityState
-	15, // 12: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 13: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 14: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 15: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	21, // 16: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	17, // 17: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	18, // 18: meridian.v1.GroupRecord.merge:type_name -> meridian.v1.ShardMerge
-	7,  // 19: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
-	17, // 20: meridian.v1.ShardMerge.merged:type_name -> meridian.v1.GroupRecord
-	33, // 21: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 22: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 23: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	24, // 24: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 25: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	25, // 26: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	4,  // 27: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
-	10, // 28: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	23, // 29: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	30, // 30: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	32, // 31: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	28, // 32: meridian.v1.TopologyMessage.cursor:type_name -> meridian.v1.UpdateCursor
-	29, // 33: meridian.v1.TopologyMessage.part:type_name -> meridian.v1.UpdatePart
-	11, // 34: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
-	27, // 35: meridian.v1.TopologyMessage.fork:type_name -> meridian.v1.ForkSummary
-	28, // 36: meridian.v1.UpdatePart.start:type_name -> meridian.v1.UpdateCursor
-	22, // 37: meridian.v1.UpdatePart.credentials:type_name -> meridian.v1.CredentialRecord
-	16, // 38: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	16, // 39: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	33, // 40: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	17, // 41: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	31, // 42: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	6,  // 43: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
-	20, // 44: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
-	13, // 45: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
-	23, // 46: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	10, // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	4,  // 1: meridian.v1.NodeUsage.confirmed_relays:type_name -> meridian.v1.ConfirmedRelays
+	15, // 2: meridian.v1.NodeUsage.wrong_addresses:type_name -> meridian.v1.WrongAddress
+	9,  // 3: meridian.v1.NodeUsage.slowness:type_name -> meridian.v1.Slowness
+	6,  // 4: meridian.v1.ShardLoad.slots:type_name -> meridian.v1.SlotLoad
+	13, // 5: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	17, // 6: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	18, // 7: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	23, // 8: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	12, // 9: meridian.v1.Topology.branches:type_name -> meridian.v1.TopologyBranch
+	7,  // 10: meridian.v1.Topology.policy:type_name -> meridian.v1.PlacementPolicy
+	20, // 11: meridian.v1.Topology.retired_shards:type_name -> meridian.v1.RetiredShard
+	14, // 12: meridian.v1.Topology.authority:type_name -> meridian.v1.AuthorityState
+	16, // 13: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 14: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 15: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	2,  // 16: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
+	22, // 17: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	18, // 18: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	19, // 19: meridian.v1.GroupRecord.merge:type_name -> meridian.v1.ShardMerge
+	8,  // 20: meridian.v1.GroupRecord.last_change:type_name -> meridian.v1.PlacementChange
+	18, // 21: meridian.v1.ShardMerge.merged:type_name -> meridian.v1.GroupRecord
+	34, // 22: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 23: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	3,  // 24: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	25, // 25: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	2,  // 26: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
+	26, // 27: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	5,  // 28: meridian.v1.ReplicaReport.load:type_name -> meridian.v1.ShardLoad
+	11, // 29: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	24, // 30: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	31, // 31: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	33, // 32: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	29, // 33: meridian.v1.TopologyMessage.cursor:type_name -> meridian.v1.UpdateCursor
+	30, // 34: meridian.v1.TopologyMessage.part:type_name -> meridian.v1.UpdatePart
+	12, // 35: meridian.v1.TopologyMessage.branches:type_name -> meridian.v1.TopologyBranch
+	28, // 36: meridian.v1.TopologyMessage.fork:type_name -> meridian.v1.ForkSummary
+	29, // 37: meridian.v1.UpdatePart.start:type_name -> meridian.v1.UpdateCursor
+	23, // 38: meridian.v1.UpdatePart.credentials:type_name -> meridian.v1.CredentialRecord
+	17, // 39: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	17, // 40: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	34, // 41: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	18, // 42: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	32, // 43: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	7,  // 44: meridian.v1.TopologyRequest.set_policy:type_name -> meridian.v1.PlacementPolicy
+	21, // 45: meridian.v1.TopologyRequest.merge_shards:type_name -> meridian.v1.MergeRequest
+	14, // 46: meridian.v1.TopologyRequest.set_authority:type_name -> meridian.v1.AuthorityState
+	24, // 47: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -3928,7 +3996,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[29].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[30].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -3950,7 +4018,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

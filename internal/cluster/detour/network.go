@@ -270,6 +270,10 @@ func (n *Network) receiveProbe(neighbor platform.NodeID, header envelope, reader
 	switch received, source := readProbe(reader), n.getPeer(header.source); {
 	case reader.Err() != nil:
 	case header.kind == kindProbeReply:
+		// A reply starts at the probe's last relay. So if its only relay is the probe's first, neither has passed another.
+		if neighbor == received.relay && header.remainingRelayCount == maxRelayCount-1 {
+			source.confirmRelay(received)
+		}
 		hasLostFrames = source.receiveProbeReply(received)
 	case header.kind == kindProbe:
 		n.sendProbe(kindProbeReply, neighbor, header.source, received)

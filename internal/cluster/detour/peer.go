@@ -36,9 +36,9 @@ type peer struct {
 	nextStampTime atomic.Int64
 	// hasDetourDelivered is set by a frame from the node that arrives through relay, and cleared by the next tick.
 	hasDetourDelivered atomic.Bool
-	// relayCursor belongs to the Network's queue.
-	relayCursor int
-	loss        peerLoss
+	// relayCursor and candidateCursor belong to the Network's queue.
+	relayCursor, candidateCursor int
+	loss                         peerLoss
 
 	mutex sync.Mutex
 	// useTime is when a frame was last sent to the node, within stampInterval.
@@ -55,6 +55,8 @@ type peer struct {
 	// lossTime is when this node last lost frames for the other, or 0. Every stamp and probe repeats it, so the other node
 	// learns of the loss as soon as any path works. receivedLossTime is the latest such time of the other.
 	lossTime, receivedLossTime time.Duration
+	// confirmationTimes has, by relay, the send time of the latest probe that it has passed on direct links in both directions.
+	confirmationTimes map[platform.NodeID]time.Duration
 	monitor
 
 	header []byte

@@ -27,7 +27,9 @@ func (n *Network) WatchLinks(nodes []platform.NodeID) {
 func (n *Network) probeWatchedLinks() {
 	now := n.getTime()
 	for _, p := range n.watchedPeers {
-		p.probeIfIdle(now)
+		if p.probeIfIdle(now); p.getRelay() != 0 {
+			n.probeRelays(p, now)
+		}
 	}
 	n.queue.PostAfter(watchInterval, n.probeWatchedLinks)
 }

@@ -39,7 +39,7 @@ func newNodePair(first, second uint32) nodePair {
 // failureModel knows which nodes fail together, and which pairs depend on a third node.
 type failureModel struct {
 	state State
-	// relayRacks has, for each pair of live nodes without a direct link, racks with a node that is linked to both.
+	// relayRacks has, for each pair of live nodes without a direct link, racks with a node that is known to be linked to both.
 	// It stops at a number of racks that no group can lose.
 	relayRacks map[nodePair][]string
 }
@@ -54,15 +54,38 @@ func newFailureModel(state State, reports map[uint32]*meridianv1.NodeReport) fai
 		}
 	}
 	for pair, racks := range m.relayRacks {
-		for _, relay := range state.Nodes {
-			isLinked := reports[relay.Id] != nil && !reports[relay.Id].Stopping && !slices.Contains(pair[:], relay.Id) && !m.isCut(relay.Id, pair[0]) && !m.isCut(relay.Id, pair[1])
-			if rack := relay.Location.GetRack(); isLinked && !slices.Contains(racks, rack) && len(racks) < state.GetReplicaCount() {
+		for _, relay := range listKnownRelays(state, reports, pair) {
+			isLinked := reports[relay] != nil && !reports[relay].Stopping && !m.isCut(relay, pair[0]) && !m.isCut(relay, pair[1])
+			if rack := m.getRack(relay); isLinked && !slices.Contains(racks, rack) && len(racks) < state.GetReplicaCount() {
 				racks = append(racks, rack)
 			}
 		}
 		m.relayRacks[pair] = racks
 	}
 	return m
+}
+
+// listKnownRelays returns the relays that either node of pair has confirmed. If neither reports those, as in earlier releases, it returns the
+// nodes that share a group with both: only their links are watched while idle, so only for them does an unreported cut not exist.
+func listKnownRelays(state State, reports map[uint32]*meridianv1.NodeReport, pair nodePair) (relays []uint32) {
+	isReported := false
+	for index, node := range pair {
+		for _, confirmed := range reports[node].GetUsage().GetConfirmedRelays() {
+			if confirmed.Peer == pair[1-index] {
+				relays, isReported = append(relays, confirmed.Relays...), true
+			}
+		}
+	}
+	if isReported {
+		return relays
+	}
+	secondPeers := state.ListGroupPeers(platform.NodeID(pair[1]))
+	for _, peer := range state.ListGroupPeers(platform.NodeID(pair[0])) {
+		if slices.Contains(secondPeers, peer) {
+			relays = append(relays, uint32(peer))
+		}
+	}
+	return relays
 }
 
 func (m failureModel) isCut(first, second uint32) bool {

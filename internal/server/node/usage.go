@@ -30,7 +30,11 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			}
 		}
 		for _, peer := range served.core.detours.ListDetours() {
-			usage.DetouredPeers = append(usage.DetouredPeers, uint32(peer))
+			confirmed := &meridianv1.ConfirmedRelays{Peer: uint32(peer)}
+			for _, relay := range served.core.detours.ListConfirmedRelays(peer) {
+				confirmed.Relays = append(confirmed.Relays, uint32(relay))
+			}
+			usage.DetouredPeers, usage.ConfirmedRelays = append(usage.DetouredPeers, uint32(peer)), append(usage.ConfirmedRelays, confirmed)
 		}
 		clientStats := served.gateway.Stats()
 		usage.PacketsTotal = stats.WriteCount + uint64(clientStats.RequestBatchCount+clientStats.ResponseBatchCount)
