@@ -34,7 +34,7 @@ The one before it needs damage on a majority of the replicas, which the promise 
 No check is complete. A request can be damaged before its entry is replicated, and a reply after its last comparison, and all replicas then agree. Closing that needs checksums from the SDK to the disk and back, and a majority of answers for each read.
 Without a second voter that has a state, nothing can confirm a snapshot, and refusing it would give up the last copy. Two builds may hash differently by design, so one replica of a build [cannot be outvoted](replica-digests.md#how-to-compare).
 
-The largest part could be narrowed. One attempt verified an item's page at each lookup by an action. `TestLimitActionUsesADamagedItem` then no longer showed the bug. Medians of three runs of `BenchmarkActions`, on a busy machine:
+Items and the other records of an account [now have checks of their own](../bugs/action-used-a-damaged-item.md). An earlier attempt verified an item's page at each lookup by an action. Medians of three runs of `BenchmarkActions`, on a busy machine:
 
 | Action | Without, µs | With, µs |
 |---|---|---|
@@ -43,5 +43,6 @@ The largest part could be narrowed. One attempt verified an item's page at each 
 | reserved trade and its reversal | 9.8 | 19.5 |
 
 It was not kept, for a reason other than that cost. An action may look up 20,000 items, and would hash a page of up to 256 for each, outside the work budget. That would let any caller stall a shard, which is worse than the bug.
-A sound version verifies each page once for each command and charges that, as reads do, which changes the cost of every large action. It was not built. It would leave orders and undecided transactions.
+
+Orders and undecided transactions remain: `TestLimitActionUsesADamagedOrder`. A book has checksums only for the rows that changed since a checkpoint, and an order's terms lie in three linked records. No attempt was made to verify those at each use.
 Holding replies and messages until a follower's digest matches covers those too, but adds a follower's delay of 10 to 250 ms to each consensus round. That was not built either.

@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
@@ -281,5 +283,50 @@ func BenchmarkLargeAccount(b *testing.B) {
 				s.run(move)
 			}
 		})
+	}
+}
+
+// BenchmarkScatteredItems evaluates the commands that use the most pages: each of their items is on another one.
+func BenchmarkScatteredItems(b *testing.B) {
+	for _, size := range []struct{ itemCount, attributeBytes int }{{command.MaxTransactionItemCount - 1, 0}, {1000, command.MaxAttributeBytes}} {
+		s := newTestShard(b, allSlots)
+		containerID := s.mint(alice, 0)
+		checkout := newCheckout(alice, firstSession, 0)
+		checkout.Flag = false
+		for range size.itemCount {
+			columns := makeColumns(paged.PageCapacity, 0)
+			columns.Attributes, columns.AttributeLengths = make([]byte, paged.PageCapacity*size.attributeBytes), make([]uint32, paged.PageCapacity)
+			for index := range columns.AttributeLengths {
+				columns.AttributeLengths[index] = uint32(size.attributeBytes)
+			}
+			itemID := s.mustRun(newImport(alice, columns))
+			s.mustRun(newTransaction(makeMove(alice, itemID, alice, containerID)))
+			checkout.IDs = append(checkout.IDs, itemID)
+		}
+		for name, c := range map[string]*command.Command{"move": newTransaction(makeMove(alice, containerID, bob, 0)), "checkout": checkout} {
+			b.Run(fmt.Sprintf("%s of %d with %d bytes", name, size.itemCount, size.attributeBytes), func(b *testing.B) {
+				for b.Loop() {
+					if verdict, err := s.Evaluate(c, &s.plan); verdict != VerdictYes {
+						b.Fatalf("verdict %d: %v", verdict, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkContainerScans evaluates the checkout that scans a page most often: all its items may be containers.
+func BenchmarkContainerScans(b *testing.B) {
+	s := newTestShard(b, allSlots)
+	firstID := s.mustRun(newImport(alice, makeColumns(paged.PageCapacity-1, 64)))
+	checkout := newCheckout(alice, firstSession, 0)
+	checkout.Flag = false
+	for index := range uint64(64) {
+		checkout.IDs = append(checkout.IDs, firstID+index)
+	}
+	for b.Loop() {
+		if verdict, err := s.Evaluate(checkout, &s.plan); verdict != VerdictYes {
+			b.Fatalf("verdict %d: %v", verdict, err)
+		}
 	}
 }

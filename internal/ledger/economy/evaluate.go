@@ -38,6 +38,8 @@ type evaluator struct {
 	visitedItemCount int
 	rootItemIDs      []uint64
 	view             meridianv1.AccountView
+	// scannedAccount is the last account whose page visitChildren has verified for the command.
+	scannedAccount *accountState
 	// remainingMoveBytes is the unused part of maxMovedBytes, the limit of EvaluateWithinLimit.
 	maxMovedBytes, remainingMoveBytes int
 }
@@ -92,7 +94,7 @@ func (v *evaluator) begin(c *command.Command, plan *Plan) {
 	v.changedContainers.reset()
 	v.walletSums = v.walletSums[:0]
 	v.counters = v.counters[:0]
-	v.visitedItemCount = 0
+	v.visitedItemCount, v.scannedAccount = 0, nil
 	for _, named := range c.Legs {
 		if !v.economy.isLocal(named.Account) {
 			continue

@@ -7,7 +7,10 @@ type DamagedField int
 const (
 	DamagedBalance DamagedField = iota
 	// DamagedItemVersion is the version of the first item of an account's last page.
+	// The record's own checks miss it, as they would a wrong computation.
 	DamagedItemVersion
+	// DamagedItemRecord is DamagedItemVersion that the record's own checks detect.
+	DamagedItemRecord
 )
 
 // FlipBits flips one bit in field of every resident account, as faulty memory would. It is for the simulator.
@@ -16,7 +19,7 @@ func (e *Economy) FlipBits(field DamagedField) {
 		if field == DamagedBalance {
 			resident.marketBalance ^= 1 << 20
 		} else {
-			account{resident, e}.getItems().FlipVersionBit()
+			account{resident, e}.getItems().FlipVersionBit(field == DamagedItemVersion)
 		}
 	})
 }

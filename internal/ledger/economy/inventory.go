@@ -86,6 +86,11 @@ func (a account) visitChildren(containerID uint64, visit func(itemID uint64) boo
 	if a.nonContainers&classifyItemID(containerID) != 0 {
 		return
 	}
+	// A command may scan the page once for each of its items.
+	if v := &a.economy.evaluator; v.scannedAccount != a.accountState {
+		v.scannedAccount = a.accountState
+		a.getItems().VerifyLastPageParity()
+	}
 	slots, containers := a.getItems().LastPage(), uint64(0)
 	for index := range slots {
 		key := &slots[index].Key
@@ -135,6 +140,7 @@ func (a account) receiveItem(item *Item, containerID uint64, isCovered bool) {
 	}
 	if !a.hasLinks && a.itemCount == paged.PageCapacity {
 		a.hasLinks = true
+		a.getItems().VerifyLastPageParity()
 		for _, slot := range a.getItems().LastPage() {
 			a.linkItem(slot.Key.High, slot.Key.Low)
 		}

@@ -25,10 +25,10 @@ func (a account) addMatchingItemsToView(operation *command.Operation, isLeaseLiv
 	}
 	remainingCount := minExaminedItemCount + examinedItemsPerResult*itemLimit
 	examineItem := func(cursor paged.Cursor) bool {
-		record := cursor.Record()
-		isMatch := (operation.Asset == 0 || record.Type == operation.Asset) && (!hasContainer || record.Key.Low == operation.Container)
+		key := cursor.Key()
+		isMatch := (operation.Asset == 0 || cursor.Type() == operation.Asset) && (!hasContainer || key.Low == operation.Container)
 		if remainingCount == 0 || isMatch && len(view.Items) == itemLimit {
-			view.HasMoreItems, view.NextAfterItemId = true, record.Key.High-1
+			view.HasMoreItems, view.NextAfterItemId = true, key.High-1
 			return false
 		}
 		if remainingCount--; isMatch {

@@ -2,10 +2,12 @@ package market
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // damages each change one stored field of the book that newTradedBook returns.
@@ -87,4 +89,21 @@ func TestRowHashChangesWithEachBitOfTheEncoding(t *testing.T) {
 
 func getMemory[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+func TestLimitActionUsesADamagedOrder(t *testing.T) {
+	f := newTradedBook(t)
+	damages["price"](f.findBook(ore))
+	var violation error
+	defer func() {
+		if value := recover(); value != nil {
+			if _, isDamage := value.(rows.MemoryDamage); !isDamage {
+				panic(value)
+			}
+		}
+		knownissue.ExpectFailure(t, violation)
+	}()
+	if filledValue := f.placeOrder(buyer, buy, 10, 1).FilledValue; filledValue != 10 {
+		violation = fmt.Errorf("an order at the price 10 was filled at %d", filledValue)
+	}
 }

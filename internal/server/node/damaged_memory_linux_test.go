@@ -14,13 +14,16 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
 	holderAccount = 7777
+	buyerAccount  = 7778
 	// These values occur nowhere else in a node's memory.
 	uniqueBalance    = 0x1357_9bdf_2468_ace0
 	uniqueQuantity   = 0x5a3c_7f10
+	offeredQuantity  = uniqueQuantity - 1
 	uniqueItemType   = 0x6b2d
 	memoryChunkBytes = 1 << 20
 )
@@ -67,11 +70,12 @@ type damagedCluster struct {
 	*testCluster
 	itemID   uint64
 	quantity int64
+	balance  int64
 }
 
 func startDamagedCluster(t *testing.T) *damagedCluster {
 	clustertest.AllowDamagedMemory(t)
-	c := &damagedCluster{testCluster: startCluster(t, localcluster.Options{ShardCount: 1}), quantity: uniqueQuantity}
+	c := &damagedCluster{testCluster: startCluster(t, localcluster.Options{ShardCount: 1}), quantity: uniqueQuantity, balance: uniqueBalance}
 	grant := client.NewTransaction(client.Party{Account: holderAccount}, "grant").MintMoney(holderAccount, currency, uniqueBalance)
 	response, err := c.ledger.Call(c.ctx, grant.MintItem(client.Stack{Type: uniqueItemType, Quantity: uniqueQuantity}, client.Destination{Account: holderAccount}).Request())
 	c.check(err)
@@ -94,18 +98,43 @@ func (c *damagedCluster) flipQuantityBit(node *localcluster.Node, quantity uint3
 	c.flipMemoryBits(node, binary.LittleEndian.AppendUint32(key, quantity), len(key)+1)
 }
 
-func (c *damagedCluster) burnUnits(count int64) {
-	_, err := c.ledger.Call(c.ctx, client.NewTransaction(client.Party{Account: holderAccount}, "use").BurnItem(holderAccount, c.itemID, count).Request())
+// placeSellOrder offers all but one unit of the stack, and returns the order's ID. Unlike an item, an order has no checksum that
+// an action verifies, so only the digests show its damage.
+func (c *damagedCluster) placeSellOrder() (orderID uint64) {
+	order := &meridianv1.PlaceOrder{Commodity: uniqueItemType, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: offeredQuantity, ItemId: c.itemID}
+	response, err := c.ledger.Call(c.ctx, client.NewPlaceOrder(client.Party{Account: holderAccount}, order))
 	c.check(err)
-	c.quantity -= count
+	c.quantity -= offeredQuantity
+	return response.Action.Order.OrderId
+}
+
+// flipRemainderBit flips the bit of value 256 in the first order of the book, which has remainder on node.
+func (c *damagedCluster) flipRemainderBit(node *localcluster.Node, orderID, remainder uint64) {
+	key := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, orderID), 1)
+	c.flipMemoryBits(node, binary.LittleEndian.AppendUint64(key, remainder), len(key)+1)
+}
+
+// buyUnits buys all of quantity from the order of placeSellOrder.
+func (c *damagedCluster) buyUnits(quantity int64) {
+	buyer := client.Party{Account: buyerAccount}
+	_, err := c.ledger.Call(c.ctx, client.NewTransaction(buyer, "grant").MintMoney(buyerAccount, currency, quantity).Request())
+	c.check(err)
+	order := &meridianv1.PlaceOrder{Commodity: uniqueItemType, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: quantity, FillOrKill: true}
+	_, err = c.ledger.Call(c.ctx, client.NewPlaceOrder(buyer, order))
+	c.check(err)
+	c.balance += quantity - quantity/command.FeeDivisor
+	for balance := int64(uniqueBalance); balance == uniqueBalance; {
+		balance, err = c.ledger.GetBalance(c.ctx, holderAccount, currency)
+		c.check(err)
+	}
 }
 
 func (c *damagedCluster) expectHoldings() {
 	c.t.Helper()
 	response, err := c.ledger.Call(c.ctx, client.NewRead(nil, &meridianv1.AccountQuery{Account: holderAccount, Wallets: true, ItemLimit: 1}))
 	c.check(err)
-	if view := response.Read.Accounts[0]; view.Wallets[0].Balance != uniqueBalance || view.Items[0].Quantity != c.quantity {
-		c.t.Fatalf("view %v, expected the balance %d and the quantity %d", view, uniqueBalance, c.quantity)
+	if view := response.Read.Accounts[0]; view.Wallets[0].Balance != c.balance || view.Items[0].Quantity != c.quantity {
+		c.t.Fatalf("view %v, expected the balance %d and the quantity %d", view, c.balance, c.quantity)
 	}
 }
 
@@ -136,8 +165,8 @@ func TestReplicaWithDamagedMemoryIsOutvotedAndRebuilt(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			c := startDamagedCluster(t)
 			damaged := c.findNodes()[position]
-			c.flipQuantityBit(damaged, uniqueQuantity)
-			c.burnUnits(1)
+			c.flipRemainderBit(damaged, c.placeSellOrder(), offeredQuantity)
+			c.buyUnits(1)
 			c.waitUntilRebuilt(damaged)
 		})
 	}
@@ -151,15 +180,27 @@ func TestLeaderAnswersNoReadFromDamagedMemory(t *testing.T) {
 	c.waitUntilRebuilt(leader)
 }
 
+func TestLeaderAnswersNoActionFromDamagedMemory(t *testing.T) {
+	c := startDamagedCluster(t)
+	leader := c.findNodes()[0]
+	c.flipQuantityBit(leader, uniqueQuantity)
+	// The damaged stack is too small for this.
+	_, err := c.ledger.Call(c.ctx, client.NewTransaction(client.Party{Account: holderAccount}, "use").BurnItem(holderAccount, c.itemID, uniqueQuantity-1).Request())
+	c.check(err)
+	c.quantity = 1
+	c.waitUntilRebuilt(leader)
+}
+
 func TestReplicaThatReturnsDecidesBetweenTwoDigests(t *testing.T) {
 	c := startDamagedCluster(t)
 	nodes := c.findNodes()
 	c.check(nodes[2].Kill())
 	// The follower rejects what the leader commits. Once the bit has flipped back, all its rows have their checksums.
-	c.flipQuantityBit(nodes[1], uniqueQuantity)
-	c.burnUnits(uniqueQuantity - 1)
+	orderID := c.placeSellOrder()
+	c.flipRemainderBit(nodes[1], orderID, offeredQuantity)
+	c.buyUnits(offeredQuantity - 1)
 	c.waitUntil(func(status *meridianv1.ClusterStatus) bool { return hasWarning(status, "none has a majority") })
-	c.flipQuantityBit(nodes[1], uniqueQuantity-256)
+	c.flipRemainderBit(nodes[1], orderID, offeredQuantity-256)
 	c.waitForPayments()
 	c.check(nodes[2].Restart())
 	c.waitUntilRebuilt(nodes[1])

@@ -18,16 +18,22 @@ const (
 	// maxMovedSlotCount keeps a copy below 2 KiB. From that size Go uses a string instruction on x86, which is
 	// slow if the target overlaps the source within a cache line.
 	maxMovedSlotCount = 63
-	// An extension is its length, the Amount and Version of a wide record, and the attributes.
+	// An extension is its length, the hash of its record, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
+	hashBytes   = 4
 	wideBytes   = 16
 	// A compaction leaves room for spareExtensionCount extensions like the new one, but not over maxSpareExtensionBytes beyond it.
 	spareExtensionCount    = 4
 	maxSpareExtensionBytes = 192
 	// The bits of Slot.tag. A record is wide if its Amount or Version does not fit its slot.
-	markBit     = 1
-	wideBit     = 2
-	offsetShift = 2
+	markBit      = 1
+	wideBit      = 2
+	extensionBit = 4
+	payloadShift = 3
+	parityShift  = 24
+	payloadMask  = 1<<parityShift - 1<<payloadShift
+	// maxExtensionBytes is the length up to which block.extensions is used. It allows 8 KiB of attributes for each record of a page.
+	maxExtensionBytes = payloadMask >> payloadShift
 )
 
 // Key orders records by High, then Low.
@@ -51,7 +57,8 @@ type Record struct {
 type Slot struct {
 	Key                         Key
 	amount, version, recordType uint32
-	// tag holds markBit, wideBit, and the offset of the record's extension in block.extensions, or 0 for none.
+	// tag holds markBit, wideBit, extensionBit, a payload and the parity byte. The payload is the offset of the record's
+	// extension in block.extensions, or without one the low bits of the record's hash.
 	tag uint32
 }
 
@@ -78,11 +85,13 @@ func (b *block) getSizeBytes() int64 {
 	return int64(b.slots.Capacity)*slotBytes + int64(b.extensions.Capacity)
 }
 
+func (s *Slot) hasExtension() bool { return s.tag&extensionBit != 0 }
+
 func (s *Slot) getExtension(extensions []byte) []byte {
-	offset := int(s.tag >> offsetShift)
-	if offset == 0 {
+	if !s.hasExtension() {
 		return nil
 	}
+	offset := int(s.tag & payloadMask >> payloadShift)
 	end := offset + int(binary.LittleEndian.Uint16(extensions[offset-lengthBytes:]))
 	return extensions[offset:end:end]
 }
@@ -90,23 +99,26 @@ func (s *Slot) getExtension(extensions []byte) []byte {
 // beginExtension appends the length of the slot's new extension, whose bytes the caller appends next.
 func (s *Slot) beginExtension(extensions []byte, length int) []byte {
 	extensions = binary.LittleEndian.AppendUint16(extensions, uint16(length))
-	s.tag = s.tag&(markBit|wideBit) | uint32(len(extensions))<<offsetShift
+	s.flipTagBits(s.tag&(extensionBit|payloadMask) ^ (extensionBit | uint32(len(extensions))<<payloadShift))
 	return extensions
 }
 
-// setFields stores record in the slot, which keeps its mark and loses its extension. It returns the
+// setFields stores record in the slot, which keeps its mark and loses its extension and its checks. It returns the
 // length of the extension that record needs.
 func (s *Slot) setFields(record *Record) (length int) {
 	s.Key, s.amount, s.version, s.recordType = record.Key, uint32(record.Amount), uint32(record.Version), record.Type
 	if s.tag &= markBit; uint64(record.Amount)|record.Version > math.MaxUint32 {
 		s.tag, length = s.tag|wideBit, wideBytes
 	}
-	return length + len(record.Attributes)
+	if length += len(record.Attributes); length == 0 {
+		return 0
+	}
+	return hashBytes + length
 }
 
-// appendExtension appends the extension of record, whose length setFields returned.
+// appendExtension appends the extension of record, whose length setFields returned. seal fills in its hash.
 func (s *Slot) appendExtension(extensions []byte, record *Record, length int) []byte {
-	if extensions = s.beginExtension(extensions, length); s.tag&wideBit != 0 {
+	if extensions = binary.LittleEndian.AppendUint32(s.beginExtension(extensions, length), 0); s.tag&wideBit != 0 {
 		extensions = codec.AppendFixed64(codec.AppendFixed64(extensions, uint64(record.Amount)), record.Version)
 	}
 	return append(extensions, record.Attributes...)
@@ -150,14 +162,14 @@ func (b *block) compactExtensions(store *Store, extraBytes int) {
 
 // readFields returns the fields of the record in slot other than its key and its type.
 func (b *block) readFields(store *Store, slot *Slot) (amount int64, version uint64, attributes []byte) {
-	if slot.tag>>offsetShift == 0 {
+	if !slot.hasExtension() {
 		return int64(slot.amount), uint64(slot.version), nil
 	}
 	return b.readExtendedFields(store, slot)
 }
 
 func (b *block) readExtendedFields(store *Store, slot *Slot) (amount int64, version uint64, attributes []byte) {
-	extension := slot.getExtension(store.extensions.Get(b.extensions))
+	extension := slot.getExtension(store.extensions.Get(b.extensions))[hashBytes:]
 	if slot.tag&wideBit == 0 {
 		return int64(slot.amount), uint64(slot.version), extension
 	}
@@ -174,21 +186,23 @@ func (b *block) setRecord(store *Store, slot *Slot, record *Record) checksum {
 	previousTag := slot.tag
 	length := slot.setFields(record)
 	// setExtension may move the attributes that record refers to.
-	sum := slot.hashWithFields(hashFields(record.Amount, record.Version, record.Attributes))
-	if length > 0 {
-		b.setExtension(store, slot, previousTag, record, length)
+	fields := hashFields(record.Amount, record.Version, record.Attributes)
+	if length == 0 {
+		return slot.seal(nil, fields)
 	}
-	return sum
+	b.setExtension(store, slot, previousTag, record, length)
+	return slot.seal(store.extensions.Get(b.extensions), fields)
 }
 
 // setExtension gives slot, which had previousTag, the extension of record, whose length setFields returned.
 func (b *block) setExtension(store *Store, slot *Slot, previousTag uint32, record *Record, length int) {
 	previous := Slot{tag: previousTag}
-	if (previous.tag|slot.tag)&wideBit == 0 && bytes.Equal(previous.getExtension(store.extensions.Get(b.extensions)), record.Attributes) {
+	if (previous.tag|slot.tag)&wideBit == 0 && previous.hasExtension() &&
+		bytes.Equal(previous.getExtension(store.extensions.Get(b.extensions))[hashBytes:], record.Attributes) {
 		slot.tag = previous.tag
 		return
 	}
-	if capacity := b.extensions.Capacity; int(capacity-b.extensions.Length) < lengthBytes+length {
+	if capacity := b.extensions.Capacity; int(min(capacity, maxExtensionBytes)-b.extensions.Length) < lengthBytes+length {
 		b.compactExtensions(store, min(spareExtensionCount*(lengthBytes+length), lengthBytes+length+maxSpareExtensionBytes))
 		store.addModifiedBytes(int64(b.extensions.Capacity - capacity))
 	}
@@ -275,6 +289,6 @@ func (c Cursor) refreshMarks() {
 	slots, sum := c.tree.store.slots.Get(b.slots), c.getChecksum()
 	for index := range slots {
 		*sum -= hashMark(&slots[index])
-		slots[index].tag &^= markBit
+		slots[index].flipTagBits(slots[index].tag & markBit)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/dovetailforge/meridian/internal/base/digest"
-	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
 // checksum is the sum of the hashes of a page's records and marks. A change adds and subtracts those of its own record,
@@ -22,8 +21,7 @@ func hashFields(amount int64, version uint64, attributes []byte) uint64 {
 
 // hashWithFields returns the part of the checksum that the slot adds with its mark, given the hashFields of its record.
 func (s *Slot) hashWithFields(fields uint64) checksum {
-	key := digest.HashPair(s.Key.High, s.Key.Low)
-	return checksum(digest.HashPair(key+uint64(s.recordType), fields)) + checksum(key>>32)*checksum(s.tag&markBit)
+	return checksum(s.hashRecord(fields)) + hashMark(s)
 }
 
 // hashMark returns the part of the checksum that the mark of slot adds, which is 0 if it has none.
@@ -32,7 +30,7 @@ func hashMark(slot *Slot) checksum {
 }
 
 func (b *block) hashSlot(store *Store, slot *Slot) checksum {
-	if slot.tag>>offsetShift == 0 {
+	if !slot.hasExtension() {
 		return slot.hashWithFields(digest.HashPair(uint64(slot.amount), uint64(slot.version)))
 	}
 	return slot.hashWithFields(hashFields(b.readExtendedFields(store, slot)))
@@ -47,7 +45,7 @@ func (b *block) hashRecords(store *Store) (sum checksum, attributeBytes int) {
 	slots := store.slots.Get(b.slots)
 	for index := range slots {
 		slot := &slots[index]
-		if sum += b.hashSlot(store, slot); slot.tag>>offsetShift != 0 {
+		if sum += b.hashSlot(store, slot); slot.hasExtension() {
 			_, _, attributes := b.readExtendedFields(store, slot)
 			attributeBytes += len(attributes)
 		}
@@ -81,7 +79,7 @@ func (c Cursor) getChecksum() *checksum {
 // requireChecksum panics with rows.MemoryDamage if the records of a page of the tree prefix have another sum than expected.
 func requireChecksum(actual, expected checksum, prefix Prefix) {
 	if actual != expected {
-		panic(rows.MemoryDamage{Key: append([]byte(nil), prefix[:]...)})
+		panicDamage(prefix)
 	}
 }
 

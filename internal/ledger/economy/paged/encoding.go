@@ -96,7 +96,8 @@ func (b *block) readHeader(reader *codec.Reader) (recordCount int) {
 }
 
 // readFrom fills an empty block with the one that appendTo wrote. The result does not alias the input.
-func (b *block) readFrom(store *Store, reader *codec.Reader) {
+// sum is the checksum of its records.
+func (b *block) readFrom(store *Store, reader *codec.Reader) (sum checksum) {
 	recordCount := b.readHeader(reader)
 	if recordCount > 0 {
 		b.resize(store, recordCount)
@@ -109,19 +110,21 @@ func (b *block) readFrom(store *Store, reader *codec.Reader) {
 		if length := slots[index].setFields(&record); length > 0 {
 			extensions = slots[index].appendExtension(extensions, &record, length)
 		}
+		sum += slots[index].seal(extensions, hashFields(record.Amount, record.Version, record.Attributes))
 	}
 	b.extensions, store.decodedExtensions = store.allocateExtensions(len(extensions)), extensions
 	b.extensions.Length = int32(len(extensions))
 	copy(store.extensions.Get(b.extensions), extensions)
+	return sum
 }
 
-func (b *block) decodePage(store *Store, value []byte) error {
+func (b *block) decodePage(store *Store, value []byte) (checksum, error) {
 	reader := codec.NewReader(value)
 	if version := reader.Byte(); version != pageFormatVersion {
-		return fmt.Errorf("page format version %d, expected %d", version, pageFormatVersion)
+		return 0, fmt.Errorf("page format version %d, expected %d", version, pageFormatVersion)
 	}
-	b.readFrom(store, &reader)
-	return reader.Err()
+	sum := b.readFrom(store, &reader)
+	return sum, reader.Err()
 }
 
 func appendKey(buffer []byte, key Key) []byte {
@@ -138,14 +141,13 @@ func (t Tree) Append(buffer []byte) []byte {
 // Read fills an empty tree with the one that Append wrote.
 func (t Tree) Read(reader *codec.Reader) {
 	t.markGeneration = reader.Uint()
-	t.tail.readFrom(t.store, reader)
-	t.checksum = t.tail.computeChecksum(t.store)
+	t.checksum = t.tail.readFrom(t.store, reader)
 	t.store.residentBytes += t.tail.getSizeBytes()
 }
 
 // ReadPage fills an empty tree with the records of one stored page, for VisitLastPage.
 func (t Tree) ReadPage(value []byte) error {
-	err := t.tail.decodePage(t.store, value)
+	_, err := t.tail.decodePage(t.store, value)
 	t.store.residentBytes += t.tail.getSizeBytes()
 	return err
 }

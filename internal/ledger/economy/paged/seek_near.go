@@ -13,7 +13,7 @@ func (c Cursor) SeekNear(key Key) (Cursor, *Slot) {
 	if c.index > 0 && !slots[c.index-1].Key.isLess(key) || c.index < len(slots) && slots[c.index].Key.isLess(key) {
 		c.index = searchSlots(slots, key)
 	}
-	if c.index == len(slots) {
+	if c.tree.verifyPosition(slots, c.index, key); c.index == len(slots) {
 		return c, nil
 	}
 	return c, &slots[c.index]

@@ -153,7 +153,8 @@ func (s *Store) loadPage(prefix Prefix, key Key) *page {
 	s.reader.Scan(lower, upper, func(rowKey, value []byte) bool {
 		bound := rowKey[len(prefix):]
 		loaded.upper = Key{binary.BigEndian.Uint64(bound), binary.BigEndian.Uint64(bound[8:])}
-		err, s.loadedBytes = loaded.decodePage(s, value), s.loadedBytes+int64(len(value))
+		loaded.checksum, err = loaded.decodePage(s, value)
+		s.loadedBytes += int64(len(value))
 		return false
 	})
 	if err == nil && key.isLess(loaded.lower) {
@@ -162,7 +163,6 @@ func (s *Store) loadPage(prefix Prefix, key Key) *page {
 	if err != nil {
 		panic(fmt.Sprintf("paged: corrupt tree %x: loading the page of key %x: %v", prefix, key, err))
 	}
-	loaded.checksum = loaded.computeChecksum(s)
 	s.residentBytes += pageOverheadBytes + loaded.getSizeBytes()
 	return loaded
 }

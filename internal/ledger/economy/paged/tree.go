@@ -89,7 +89,7 @@ func (t Tree) EvictPages() (examinedCount int) {
 	return len(pages)
 }
 
-// LastPage returns the slots of the last page, which the caller must not change.
+// LastPage returns the slots of the last page, which the caller must not change. See VerifyLastPageParity.
 func (t Tree) LastPage() []Slot { return t.store.slots.Get(t.tail.slots) }
 
 // LastPageBytes returns the memory of the last page.
@@ -158,7 +158,7 @@ func (t Tree) Seek(key Key) (cursor Cursor, slot *Slot) {
 	} else {
 		cursor.index = searchSlots(slots, key)
 	}
-	if uint(cursor.index) < uint(len(slots)) {
+	if t.verifyPosition(slots, cursor.index, key); uint(cursor.index) < uint(len(slots)) {
 		slot = &slots[cursor.index]
 	}
 	return cursor, slot
@@ -169,7 +169,8 @@ func (t Tree) Seek(key Key) (cursor Cursor, slot *Slot) {
 func (t Tree) Ascend(first, last Key, visit func(Cursor) bool) {
 	for cursor, _ := t.Seek(first); ; cursor = t.findPage(cursor.page.upper) {
 		for ; cursor.index < cursor.getBlock().getRecordCount(); cursor.index++ {
-			if last.isLess(cursor.Key()) || !visit(cursor) {
+			slot := cursor.getSlot()
+			if t.requireIntact(slot.hasParity()); last.isLess(slot.Key) || !visit(cursor) {
 				return
 			}
 		}
@@ -193,16 +194,19 @@ func (c Cursor) getSlot() *Slot {
 // Key returns the key of the record at the cursor.
 func (c Cursor) Key() Key { return c.getSlot().Key }
 
+// Type returns the type of the record at the cursor. Unlike Record and Fields, it does not hash the attributes.
+func (c Cursor) Type() uint32 { return c.getSlot().recordType }
+
 // Record returns the record at the cursor.
 func (c Cursor) Record() (record Record) {
-	c.getBlock().readRecord(c.tree.store, c.getSlot(), &record)
+	record.Key, record.Amount, record.Version, record.Type, record.Attributes = c.Fields()
 	return record
 }
 
 // Fields returns the record at the cursor in registers. Copying a Record that was just filled stalls the CPU.
 func (c Cursor) Fields() (key Key, amount int64, version uint64, recordType uint32, attributes []byte) {
 	slot := c.getSlot()
-	amount, version, attributes = c.getBlock().readFields(c.tree.store, slot)
+	amount, version, attributes = c.readVerifiedFields(slot)
 	return slot.Key, amount, version, slot.recordType, attributes
 }
 
@@ -236,7 +240,7 @@ func (c Cursor) SetMarked(marked bool) {
 		c.refreshMarks()
 		slot := c.getSlot()
 		previous := hashMark(slot)
-		slot.tag ^= markBit
+		slot.flipTagBits(markBit)
 		*c.getChecksum() += hashMark(slot) - previous
 	}
 }

@@ -451,8 +451,8 @@
   expected_violation: "checker: serial-order"
   target: ledger
   file: internal/ledger/economy/read_filter.go
-  original: "true, record.Key.High-1"
-  mutated: "true, record.Key.High"
+  original: "true, key.High-1"
+  mutated: "true, key.High"
 - name: draw-ignores-location
   expected_violation: "checker: fencing"
   target: ledger
