@@ -27,12 +27,32 @@ And a refund that became due later counted as a chargeback of a craft. The wrong
 Its rules can, and they are few. It charged back every selected mint. It reversed every sale to a vendor, unless the goods came from a job with a clean start, an exchange without a unit price, a cancelled courier contract or a shared craft. It charged no other money of a craft whose outputs it did not burn.
 The trace now marks those four deferrals, and amounts decide only how much of a selected mint a short wallet paid. All eight forms of the two testers' scripts pass, and `checkDeferredVendorSaleAtALossStands` fails without this.
 
-**Limit.** If an earlier plan took only a part of a deferred mint, and left an earlier purchase unrefunded, its record equals that of a plan which took more and paid the refund. The refund then counts as paid, so the account loses up to the faulty money that it had kept:
-`TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund`. By reading, a chargeback is returned if only the present rules defer its exchange, or if a second `apply` reversed a shared sale to a vendor.
+**Still wrong.** A plan that took a part of a deferred mint, and left an earlier purchase unrefunded, has the record of one that took more and paid the refund, and the refund counted as paid.
+An even sale to a vendor left no record in the buyer's account, so the seller's chargeback was returned. A short wallet was charged the rest of a deferred price. A further independent tester (a model) then showed, without any fault,
+that the refund of a sale which only 57a4dd7e prices was taken back, and that a vendor's price was minted again behind a courier or an exchange with two kinds of attributes. In a differential test, 6e3d0781 was wrong in 25 of 60 histories.
 
-That tester found one more. If a vendor paid exactly the buyer's price, the earlier plan did not change that wallet, so the sale counts as not reversed, and the seller's chargeback is returned: `TestKnownIssueLegacyReversalOfAnEvenVendorSaleIsUndone`.
-Taking any account's earlier correction as proof would fix it, but would charge a buyer whose step had failed for goods that are now deferred. It was not built. A retained sale whose wallet was short also still charges the rest of its price.
+## Ranges instead of an inference
 
-**Cost.** One more pass over the reversals of a plan, and about 80 bytes for each plain faulty mint of money.
+Each attempt chose one explanation of a net change, and acted on it. The plan now keeps all of them.
 
-**Tests.** `checkPartialLegacyChargebackLowersNoRefund` and `checkLegacyChargebackOffsetsNoLaterSale` in `TestCorrections` fail without the fix. `checkNettedLegacyChargebackIsRetained` guards against the rejected option.
+1. `legacy_rules.go` has the prices of 57a4dd7e, which depend only on a transaction's record. Which units a plan had is not recorded, so each amount is a range. It is at least that of the units which the plan burned, or which a vendor had bought and its rules cannot have deferred,
+   and at most that of all faulty units in the transaction.
+2. For each wallet, and each restored type, those ranges are summed apart for what the present rules cover and what they defer.
+3. The recorded net change then bounds the deferred part of it, which is retained. A wallet without a covered part is decided exactly, whatever it lacked and whatever an operator lowered.
+4. The step has what is due at both ends of the range. The difference is a deferral that names both ends.
+
+If nothing shows that a change was lowered, a shortfall is attributed to the covered part, which stays due like any lowered step. The sum of both releases' chargebacks is then still at most the covered and the deferred ones.
+
+| Option | Result |
+|---|---|
+| Freeze every wallet that has an earlier correction and a deferral | Not built. It would withhold every later refund, which the documents promise |
+| Keep the whole trace of 57a4dd7e, and run it up to each plan | Not built. It is a second trace of 700 lines, and an `apply` does the lesser of its step and of what is due by then, so ranges would remain |
+| Take any craft for possibly shared once another ticket exists, and any account without a record for possibly unapplied | Built first. It left an amount undecided in 9 of 45 histories without a short wallet |
+| **Only a craft that the other ticket claims, and only an account whose step need not have been empty** | Chosen. 1 of those 45, and 6 of the 15 with short wallets |
+
+**Cost.** One pass over the origins for each plan that 57a4dd7e has applied with the same flags, and none otherwise. About 60 bytes for each transfer and each selected mint of money.
+An undecided amount stays listed after an operator has settled it. Units that were consumed before the earlier plan still count in the upper bounds, so some listed ranges are wider than the history requires.
+
+**Tests.** `TestFurtherPlansOfALegacyTicket`, of whose ten cases nine fail on 6e3d0781. The tenth guards the restorations that the old code retained. The cases of `reapply_test.go` are unchanged.
+The differential test is outside the project, since it needs the binary of 57a4dd7e. That applies random fair histories, once, twice or with emptied wallets, and both releases plan again.
+The new step and its range must contain the old release's step, less what a wallet lacked, and no player may lose clean wealth.

@@ -1,9 +1,9 @@
 package correction
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"math"
 	"math/big"
 	"slices"
 
@@ -60,6 +60,10 @@ type changeKey struct {
 	attributes string
 }
 
+func (k changeKey) compareKey(other changeKey) int {
+	return cmp.Or(cmp.Compare(k.changeType, other.changeType), cmp.Compare(k.asset, other.asset), cmp.Compare(k.attributes, other.attributes))
+}
+
 // changes holds the faulty units to burn, and the signed changes of the clean units and of the wallets, of one account.
 type changes map[changeKey]*big.Int
 
@@ -70,14 +74,7 @@ func (c changes) addAmount(key changeKey, amount *big.Int) {
 
 // getAmount returns the amount of key, limited to what one operation can have.
 func (c changes) getAmount(key changeKey) int64 {
-	switch amount := c[key]; {
-	case amount == nil:
-		return 0
-	case amount.IsInt64():
-		return max(amount.Int64(), -math.MaxInt64)
-	default:
-		return int64(amount.Sign()) * math.MaxInt64
-	}
+	return clampToInt64(cmp.Or(c[key], new(big.Int)))
 }
 
 // accountCorrections is what the corrections of the trace's ticket have done to one account.
@@ -86,8 +83,10 @@ type accountCorrections struct {
 	// lastPosition is that of the last correction, and positionBeforeCatalog that of the last one before the latest catalog.
 	lastPosition, positionBeforeCatalog position
 	total                               changes
-	// legacyPlanTimestamp is that of the last plan with rule version 0 and with all of the trace's selection, or 0.
+	// legacyPlanTimestamp is that of the last plan with rule version 0 and with all of the trace's selection that has reached the wallets, or 0.
 	legacyPlanTimestamp int64
+	// legacyTotal is total after the last correction with rule version 0.
+	legacyTotal changes
 	// byPlan and completedPlans are indexed by the plan's timestamp.
 	byPlan         map[int64]changes
 	completedPlans map[int64]bool
@@ -107,6 +106,8 @@ type correctedLot struct {
 	position position
 	// hasSameSelection is true if that correction had all of the trace's selection.
 	hasSameSelection bool
+	// legacyPlanTimestamp is that of its plan if that has rule version 0, and otherwise 0.
+	legacyPlanTimestamp int64
 }
 
 // applyCorrection applies a correction of any ticket.
@@ -118,11 +119,17 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 	if err := edit.applyEffects(ctx); err != nil {
 		return err
 	}
+	var legacyPlanTimestamp int64
+	if stored.RuleVersion == 0 {
+		legacyPlanTimestamp = stored.PlanTimestamp
+	}
 	for _, burned := range edit.inputs {
 		for _, corrected := range burned.lots {
 			if counts := getOrCreate(t.flows, burned.itemType); edit.isOwnCorrection {
 				addInt64(&counts.corrected, corrected.quantity)
-				t.correctedLots = append(t.correctedLots, correctedLot{corrected, holderKey{burned.account, burned.itemType}, burned.itemID, getPosition(edit.record), t.isWithinSelection(stored)})
+				t.correctedLots = append(t.correctedLots, correctedLot{
+					corrected, holderKey{burned.account, burned.itemType}, burned.itemID, getPosition(edit.record), t.isWithinSelection(stored), legacyPlanTimestamp,
+				})
 			} else {
 				addInt64(&counts.correctedElsewhere, corrected.quantity)
 			}
@@ -137,9 +144,6 @@ func (t *trace) applyCorrection(ctx context.Context, edit *stackEdit, stored met
 func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored metadata) error {
 	applied := getOrCreate(t.corrections, edit.record.Actor)
 	applied.lastPosition = getPosition(edit.record)
-	if stored.RuleVersion == 0 && t.isWithinSelection(stored) {
-		applied.legacyPlanTimestamp = max(applied.legacyPlanTimestamp, stored.PlanTimestamp)
-	}
 	if applied.transactionCount++; applied.total == nil {
 		applied.total, applied.byPlan, applied.completedPlans = changes{}, map[int64]changes{}, map[int64]bool{}
 	}
@@ -178,5 +182,22 @@ func (t *trace) recordCorrection(ctx context.Context, edit *stackEdit, stored me
 		}
 		addChange(changeKey{changeRestoration, burned.itemType, attributes}, faultyQuantity-burned.quantity)
 	}
+	if stored.RuleVersion == 0 {
+		t.recordLegacyCorrection(applied, edit.record, stored)
+	}
 	return nil
+}
+
+func (t *trace) recordLegacyCorrection(applied *accountCorrections, record *meridianv1.TransactionRecord, stored metadata) {
+	applied.legacyTotal = changes{}
+	for key, amount := range applied.total {
+		applied.legacyTotal.addAmount(key, amount)
+	}
+	if !t.isWithinSelection(stored) {
+		return
+	}
+	// The first transactions of a large step have only burns.
+	if t.legacyPlanTimestamps[stored.PlanTimestamp] = true; stored.IsLast || hasEffect(record, moneyBurned) || slices.ContainsFunc(record.Effects, isMint) {
+		applied.legacyPlanTimestamp = max(applied.legacyPlanTimestamp, stored.PlanTimestamp)
+	}
 }

@@ -3,7 +3,6 @@ package correction
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -87,10 +86,7 @@ func (c *craft) appendDeferrals(deferrals []Deferral, reason string, isReversed 
 		return deferrals
 	}
 	for _, minted := range c.mintedMoney {
-		amount := Holding{Quantity: math.MaxInt64}
-		if minted.amount.IsInt64() {
-			amount.Quantity = minted.amount.Int64()
-		}
+		amount := Holding{Quantity: clampToInt64(minted.amount)}
 		deferrals = append(deferrals, Deferral{Account: ID(minted.account), Currency: minted.currency, Holding: amount, Reason: reason})
 	}
 	return deferrals
@@ -100,9 +96,8 @@ func (c *craft) appendDeferrals(deferrals []Deferral, reason string, isReversed 
 func (t *trace) propagateDeferrals(craftReasons map[*craft]string) {
 	for _, source := range t.origins {
 		source.deferralReason, source.catalogReason = cmp.Or(source.permanentReason, craftReasons[source.craft]), ""
-		if source.hasLegacyDeferral = source.isLegacyDeferral || source.isContested; source.contract != nil {
+		if source.contract != nil {
 			source.deferralReason = cmp.Or(source.deferralReason, source.contract.deferralReason)
-			source.hasLegacyDeferral = source.hasLegacyDeferral || source.contract.deferralReason != ""
 		}
 		if source.transfer != nil {
 			source.catalogReason = t.findRetiredCurrency(source.transfer.moneyChanges)
@@ -118,7 +113,6 @@ func (t *trace) propagateDeferrals(craftReasons map[*craft]string) {
 
 func (o *origin) inheritReasons(earlier *origin) {
 	o.deferralReason, o.catalogReason = cmp.Or(o.deferralReason, earlier.deferralReason), cmp.Or(o.catalogReason, earlier.catalogReason)
-	o.hasLegacyDeferral = o.hasLegacyDeferral || earlier.hasLegacyDeferral
 }
 
 func (t *trace) propagateToCraft(source *origin) {

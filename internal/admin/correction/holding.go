@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"math"
 	"math/big"
 	"slices"
 )
@@ -19,14 +20,13 @@ type origin struct {
 	// permanentReason, unless it is empty, says why no step may ever burn these units. isContested is true if another ticket may own them.
 	permanentReason string
 	isContested     bool
-	// isLegacyDeferral is true if rule version 0 deferred the units at this step too: a job with a clean start, or an exchange without a unit price.
-	isLegacyDeferral bool
+	// isUnpriced is true if transfer is no craft, and neither a sale nor a gift of these arrivedQuantity units.
+	isUnpriced      bool
+	arrivedQuantity int64
 
 	// Each reversal sets the remaining fields again.
 	// deferralReason says why no step may burn these units now, and catalogReason why the catalog prevents a refund for them.
 	deferralReason, catalogReason string
-	// hasLegacyDeferral is true if rule version 0 deferred these units, or may have, at this step or an earlier one.
-	hasLegacyDeferral bool
 	// undoneQuantity counts the units whose past is to be reversed. hasCorrectedUnits is true if some of them are burned already.
 	undoneQuantity    big.Rat
 	hasCorrectedUnits bool
@@ -40,6 +40,7 @@ type transfer struct {
 	// moneyChanges is the price of quantity units and its fees. It is empty for a gift.
 	moneyChanges []moneyChange
 	quantity     int64
+	legacySale   legacySale
 }
 
 // craft is a transaction that made items or money from faulty units, or whose outputs are faulty mints.
@@ -52,8 +53,10 @@ type craft struct {
 	// mintedMoney has the gross mints of money. isVendorSale is true if it minted only money, and none that the selection has.
 	mintedMoney  []moneyChange
 	isVendorSale bool
-	// selectedMoney is the part of mintedMoney that the selection has.
-	selectedMoney []moneyChange
+	// legacyMoneyChanges has what rule version 0 reversed by share: each burn of money, and each mint that the selection lacks.
+	legacyMoneyChanges []moneyChange
+	// isLegacyDeferral is true if rule version 0 deferred it too, as the delivery of a job with a clean start.
+	isLegacyDeferral bool
 	// hasMixedOutputs is true if the outputs differ in type or attributes, or are both items and money.
 	hasMixedOutputs bool
 	// isShared is true if another ticket has faulty units in it too.
@@ -136,6 +139,14 @@ func (h *holding) takeParts(quantity, faultyQuantity int64) holding {
 func getShare(amount *big.Int, share *big.Rat) *big.Int {
 	product := new(big.Int).Mul(amount, share.Num())
 	return product.Quo(product, share.Denom())
+}
+
+// clampToInt64 returns amount, limited to what one operation can have.
+func clampToInt64(amount *big.Int) int64 {
+	if amount.IsInt64() {
+		return max(amount.Int64(), -math.MaxInt64)
+	}
+	return int64(amount.Sign()) * math.MaxInt64
 }
 
 func addInt64(total *big.Int, amount int64) { total.Add(total, big.NewInt(amount)) }

@@ -202,7 +202,7 @@ func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
 	due := reversed.due
 	plan := &Plan{
 		Ticket: string(t.ticket), Selection: t.selection, Timestamp: t.position.GetTimestamp(), MintCount: t.mintCount, TransactionCount: t.transactionCount,
-		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{}, Deferrals: t.listDeferrals(), Reversals: reversed.listReversals(),
+		MintedMoney: map[uint32]string{}, ConsumingKinds: map[string]string{}, Steps: []Step{}, Deferrals: append(reversed.undecided, t.listDeferrals()...), Reversals: reversed.listReversals(),
 	}
 	holdings := t.listHoldings()
 	for _, account := range slices.Sorted(maps.Keys(due)) {
@@ -221,9 +221,7 @@ func (t *trace) buildPlan(ctx context.Context) (*Plan, error) {
 }
 
 func (c changes) listKeys() []changeKey {
-	return slices.SortedFunc(maps.Keys(c), func(left, right changeKey) int {
-		return cmp.Or(cmp.Compare(left.changeType, right.changeType), cmp.Compare(left.asset, right.asset), cmp.Compare(left.attributes, right.attributes))
-	})
+	return slices.SortedFunc(maps.Keys(c), changeKey.compareKey)
 }
 
 func buildStep(account uint64, due changes, holdings map[holderKey][]Holding) Step {

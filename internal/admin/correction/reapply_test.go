@@ -2,21 +2,21 @@ package correction
 
 import (
 	"encoding/json"
-	"fmt"
-	"testing"
 	"time"
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/tickets"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // newLegacyCorrection starts a correction of account with the metadata of release 57a4dd7e.
 func (c *testCase) newLegacyCorrection(account uint64) *client.Transaction {
-	encoded, err := json.Marshal(map[string]any{
-		"ticket": tickets.Fold(c.Name()), "selection": c.selection, "plan": ID(c.mintFunds(1, c.third+1)), "last": true,
-	})
+	return c.newLegacyStep(account, c.mintFunds(1, c.third+1))
+}
+
+// newLegacyStep is newLegacyCorrection for the plan with planTimestamp.
+func (c *testCase) newLegacyStep(account uint64, planTimestamp int64) *client.Transaction {
+	encoded, err := json.Marshal(map[string]any{"ticket": tickets.Fold(c.Name()), "selection": c.selection, "plan": ID(planTimestamp), "last": true})
 	c.requireNoError(err)
 	return newTransaction(account, kindCorrection).SetMetadata(encoded)
 }
@@ -137,38 +137,6 @@ func checkLegacyVendorChargebackOffsetsNoEarlierSale(c *testCase) {
 	c.chargeVendorSaleByLegacyPlan()
 	c.applyCompletely()
 	c.expectState("0/10001 0/10000 0/10000")
-}
-
-// The legacy plan took a part of the mint, and did not refund the earlier purchase, as if its units had been in an open exchange.
-func TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund(t *testing.T) {
-	c := newTestCase(t, startWorld(t), 10)
-	expectedBalance := c.getBalance(c.first) + 200
-	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
-	c.call(newTransaction(c.second, "trade").MoveItem(c.second, c.mintFaultyOre(c.second, 10), client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
-	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 500).Request())
-	c.applyCompletely()
-	var violation error
-	if balance := c.getBalance(c.first); balance != expectedBalance {
-		violation = fmt.Errorf("the buyer has %d after the refund, expected %d", balance, expectedBalance)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-// The vendor has paid the buyer's price, so the legacy plan changed only the seller's wallet.
-func TestKnownIssueLegacyReversalOfAnEvenVendorSaleIsUndone(t *testing.T) {
-	c := newTestCase(t, startWorld(t), 10)
-	expectedBalance := c.getBalance(c.first)
-	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0]).SetClaim(c.first, 7, c.first)
-	itemID := c.call(loot.Request()).Action.CreatedItemIds[0]
-	c.call(c.newSale(itemID, 300).Request())
-	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 300).Request())
-	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 300).Request())
-	c.applyCompletely()
-	var violation error
-	if balance := c.getBalance(c.first); balance != expectedBalance {
-		violation = fmt.Errorf("the seller has %d after the correction, expected %d", balance, expectedBalance)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // The legacy plan has taken 700 and refunded 300 in one change of the wallet.

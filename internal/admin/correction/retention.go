@@ -2,6 +2,8 @@ package correction
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
@@ -10,23 +12,9 @@ import (
 // A deferral means that nothing more is done. What a correction with the same selection has done to units or money that are deferred
 // now, by later rules or for another ticket, is retained: the plan neither mints them again nor takes back what was returned for them.
 
-// timedMoneyChange is a moneyChange with the timestamp of its transaction.
-type timedMoneyChange struct {
-	moneyChange
-	timestamp int64
-}
-
 // hasLegacyCorrection reports whether a plan with rule version 0 and the same selection, from timestamp or later, has corrected account.
 func (t *trace) hasLegacyCorrection(account uint64, timestamp int64) bool {
 	return t.corrections[account] != nil && t.corrections[account].legacyPlanTimestamp >= timestamp
-}
-
-// isRetainedVendorSale reports whether the craft source is a deferred sale to a vendor that rule version 0 has charged back.
-func (t *trace) isRetainedVendorSale(source *origin) bool {
-	made := source.craft
-	return made.isVendorSale && source.deferralReason != "" && !source.hasLegacyDeferral && slices.ContainsFunc(made.mintedMoney, func(minted moneyChange) bool {
-		return t.hasLegacyCorrection(minted.account, made.position.timestamp)
-	})
 }
 
 // retainCorrectedUnits repeats the last pass with the retained corrections. No rule covers their past, so the entries stay
@@ -34,8 +22,7 @@ func (t *trace) isRetainedVendorSale(source *origin) bool {
 func (r *reversal) retainCorrectedUnits() {
 	if !slices.ContainsFunc(r.correctedLots, func(corrected correctedLot) bool {
 		return corrected.hasSameSelection && corrected.origin.deferralReason != ""
-	}) &&
-		!slices.ContainsFunc(r.origins, func(source *origin) bool { return source.craft != nil && r.isRetainedVendorSale(source) }) {
+	}) {
 		return
 	}
 	coveredEntries := r.entries
@@ -66,69 +53,137 @@ func sumAdjustments(entries map[reversalKey]*Reversal) assetTotals {
 	return totals
 }
 
-// retainChargebacks lowers what is due to each account by its deferred mints of money. Rule version 0 has charged back every selected
-// mint, as far as its wallet sufficed, and no other money of a craft whose outputs it did not burn.
-func (r *reversal) retainChargebacks() {
-	charged := walletAmounts{}
-	for _, minted := range r.deferredMoney {
-		if r.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
-			charged.addAmount(uint64(minted.Account), minted.Currency, minted.Quantity)
-		}
+// amountRange is the amounts from low to high.
+type amountRange struct{ low, high *big.Int }
+
+func getMin(left, right *big.Int) *big.Int {
+	return slices.MinFunc([]*big.Int{left, right}, (*big.Int).Cmp)
+}
+
+func getMax(left, right *big.Int) *big.Int {
+	return slices.MaxFunc([]*big.Int{left, right}, (*big.Int).Cmp)
+}
+
+// clampAmount returns the amount in the range that is nearest to amount.
+func (a amountRange) clampAmount(amount *big.Int) *big.Int {
+	return getMax(a.low, getMin(a.high, amount))
+}
+
+func (a amountRange) containsAmount(amount *big.Int) bool {
+	return a.clampAmount(amount).Cmp(amount) == 0
+}
+
+func (a amountRange) isExact() bool { return a.low.Cmp(a.high) == 0 }
+
+// signedBounds has the least and the greatest sum of the positive, and of the negative, terms of a sum.
+type signedBounds struct{ minCredit, maxCredit, minDebit, maxDebit big.Int }
+
+func (s *signedBounds) getNetRange() amountRange {
+	return amountRange{new(big.Int).Add(&s.minCredit, &s.minDebit), new(big.Int).Add(&s.maxCredit, &s.maxDebit)}
+}
+
+// legacyParts divides what a legacy plan has found due for one key into the parts that the present rules cover and defer.
+type legacyParts struct{ covered, deferred signedBounds }
+
+// addPart adds a term between certain and possible, which has the same sign and is at least as far from 0.
+func (l *legacyParts) addPart(isDeferred bool, certain, possible *big.Int) {
+	bounds := &l.covered
+	if isDeferred {
+		bounds = &l.deferred
 	}
-	for _, source := range r.origins {
-		if source.craft == nil || source.deferralReason == "" || source.undoneQuantity.Sign() != 0 {
-			continue
-		}
-		for _, minted := range source.craft.selectedMoney {
-			if r.hasLegacyCorrection(minted.account, source.craft.position.timestamp) {
-				total := getOrCreate(charged, minted.walletKey)
-				total.Add(total, minted.amount)
-			}
-		}
-	}
-	taken, unexplained := r.computeLegacyChargebacks(charged)
-	for _, minted := range charged.listChanges() {
-		// The other chargebacks may have become due only later, so they count only if the wallet cannot have sufficed.
-		if taken[minted.walletKey].Cmp(minted.amount) < 0 {
-			minted.amount = unexplained[minted.walletKey]
-		}
-		if minted.amount.Sign() > 0 {
-			r.reverseMoney(r.getEntry(reversalKey{rule: ruleRetained}), []moneyChange{minted}, big.NewRat(1, 1))
-		}
+	if possible.Sign() > 0 {
+		bounds.minCredit.Add(&bounds.minCredit, certain)
+		bounds.maxCredit.Add(&bounds.maxCredit, possible)
+	} else {
+		bounds.minDebit.Add(&bounds.minDebit, possible)
+		bounds.maxDebit.Add(&bounds.maxDebit, certain)
 	}
 }
 
-// computeLegacyChargebacks returns what the plans of rule version 0 have taken from each of wallets before their refunds, and the part
-// of it that no reversal of an earlier transaction explains. Those plans recorded only the net change, and took no more than a wallet held.
-func (r *reversal) computeLegacyChargebacks(wallets walletAmounts) (taken, unexplained walletAmounts) {
-	taken, unexplained = walletAmounts{}, walletAmounts{}
-	for wallet := range wallets {
-		applied, total := r.corrections[wallet.account], getOrCreate(taken, wallet)
-		for planTimestamp, planChanges := range applied.byPlan {
-			if change := planChanges[changeKey{changeType: changeWallet, asset: wallet.currency}]; change != nil && planTimestamp <= applied.legacyPlanTimestamp {
-				total.Sub(total, change)
+func (l *legacyParts) hasDeferredPart() bool {
+	return l.deferred.maxCredit.Sign() != 0 || l.deferred.minDebit.Sign() != 0
+}
+
+// getNetRange returns the range of the plan's net change.
+func (l *legacyParts) getNetRange() amountRange {
+	covered, deferred := l.covered.getNetRange(), l.deferred.getNetRange()
+	return amountRange{covered.low.Add(covered.low, deferred.low), covered.high.Add(covered.high, deferred.high)}
+}
+
+// findRetainedRange returns the range of the deferred part of applied, the net change that the plan has made.
+func (l *legacyParts) findRetainedRange(applied *big.Int) amountRange {
+	subtractCovered := func(covered *big.Int) *big.Int { return new(big.Int).Sub(applied, covered) }
+	// A short wallet or an operator may have lowered the net change, at the expense of any part.
+	retained := amountRange{subtractCovered(&l.covered.maxCredit), subtractCovered(&l.covered.minDebit)}
+	if least := l.getNetRange().clampAmount(new(big.Int)); applied.CmpAbs(least) >= 0 && applied.Sign()*least.Sign() >= 0 {
+		// Nothing shows that it was lowered, so the deferred part is whole, as far as the covered parts in the plan leave room for that.
+		deferred := l.deferred.getNetRange()
+		retained = amountRange{
+			amountRange{retained.low, subtractCovered(&l.covered.maxDebit)}.clampAmount(deferred.low),
+			amountRange{subtractCovered(&l.covered.minCredit), retained.high}.clampAmount(deferred.high),
+		}
+	}
+	if retained.isExact() {
+		// The record decides it, also where the plan has rounded differently.
+		return retained
+	}
+	possible := amountRange{&l.deferred.minDebit, &l.deferred.maxCredit}
+	return amountRange{possible.clampAmount(retained.low), possible.clampAmount(retained.high)}
+}
+
+// findRetainedRanges returns the range of the deferred part of each net change that the legacy plans with the same selection have made.
+func (r *reversal) findRetainedRanges(ctx context.Context) (map[accountChangeKey]amountRange, error) {
+	ranges := map[accountChangeKey]amountRange{}
+	for _, timestamp := range slices.Sorted(maps.Keys(r.legacyPlanTimestamps)) {
+		plan, err := r.computeLegacyPlan(ctx, timestamp)
+		if err != nil {
+			return nil, err
+		}
+		for key, parts := range plan.parts {
+			corrections := cmp.Or(r.corrections[key.account], &accountCorrections{})
+			applied := cmp.Or(corrections.legacyTotal[key.changeKey], new(big.Int))
+			switch net := parts.getNetRange(); {
+			case !parts.hasDeferredPart() || timestamp < corrections.legacyPlanTimestamp:
+			case timestamp == corrections.legacyPlanTimestamp, net.isExact() && net.containsAmount(applied):
+				ranges[key] = parts.findRetainedRange(applied)
+			case net.containsAmount(applied):
+				// The account has no record of this plan. Its step was not applied, or it had none since its parts cancelled out.
+				unapplied, netted := cmp.Or(ranges[key], amountRange{new(big.Int), new(big.Int)}), parts.findRetainedRange(applied)
+				ranges[key] = amountRange{getMin(unapplied.low, netted.low), getMax(unapplied.high, netted.high)}
 			}
 		}
-		unexplained[wallet] = new(big.Int).Set(total)
 	}
-	addReversal := func(wallet walletKey, timestamp int64, change *big.Int) {
-		if taken[wallet] == nil || !r.hasLegacyCorrection(wallet.account, timestamp) {
-			return
+	return ranges, nil
+}
+
+// retainLegacyChanges adds the deferred parts of the legacy plans' changes to what is due, from which all earlier changes have been subtracted.
+// Where the record gives only a range, it leaves what is due in every case, and defers the rest.
+func (r *reversal) retainLegacyChanges(ctx context.Context) error {
+	ranges, err := r.findRetainedRanges(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(ranges), func(left, right accountChangeKey) int {
+		return cmp.Or(cmp.Compare(left.account, right.account), left.compareKey(right.changeKey))
+	}) {
+		bounds := ranges[key]
+		retained := bounds.clampAmount(new(big.Int).Neg(cmp.Or(r.due[key.account][key.changeKey], new(big.Int))))
+		adjustment := Adjustment{Account: ID(key.account), Currency: key.asset, Change: new(big.Rat).SetInt(retained)}
+		if key.changeType == changeRestoration {
+			adjustment.ItemType, adjustment.Currency = key.asset, 0
 		}
-		if unexplained[wallet].Add(unexplained[wallet], change); change.Sign() > 0 {
-			taken[wallet].Add(taken[wallet], change)
+		if retained.Sign() != 0 {
+			r.addChange(key.account, key.changeKey, retained)
+			entry := r.getEntry(reversalKey{rule: ruleRetained})
+			entry.Adjustments = append(entry.Adjustments, adjustment)
+		}
+		if !bounds.isExact() {
+			low, high := new(big.Int).Sub(bounds.low, retained), new(big.Int).Sub(bounds.high, retained)
+			r.undecided = append(r.undecided, Deferral{
+				Account: adjustment.Account, ItemType: adjustment.ItemType, Currency: adjustment.Currency, Holding: Holding{Quantity: clampToInt64(new(big.Int).Sub(high, low))},
+				Reason: fmt.Sprintf("beyond its step, a change between %+d and %+d is due: an earlier release recorded only its net change, a part of which is deferred now", low, high),
+			})
 		}
 	}
-	for key, entry := range r.entries {
-		for _, adjustment := range entry.Adjustments {
-			// An entry with ruleMint sums the mints of all times.
-			if adjustment.ItemType == 0 && key.rule != ruleMint {
-				addReversal(walletKey{uint64(adjustment.Account), adjustment.Currency}, key.position.timestamp, adjustment.Change.Num())
-			}
-		}
-	}
-	for _, minted := range r.chargeableMints {
-		addReversal(minted.walletKey, minted.timestamp, new(big.Int).Neg(minted.amount))
-	}
-	return taken, unexplained
+	return nil
 }

@@ -75,6 +75,8 @@ type reversal struct {
 	restorations []restoration
 	// includesRetained is true in the pass that also reverses the past of the retained corrections.
 	includesRetained bool
+	// undecided has the amounts that may be due, depending on what a plan of rule version 0 has included.
+	undecided []Deferral
 }
 
 // restoration is restoredQuantity units of what the transaction at position has burned.
@@ -109,8 +111,7 @@ func (t *trace) computeReversal(ctx context.Context) (*reversal, error) {
 			}
 		}
 	}
-	r.retainChargebacks()
-	return r, nil
+	return r, r.retainLegacyChanges(ctx)
 }
 
 func (r *reversal) addChange(account uint64, key changeKey, amount *big.Int) {
@@ -241,7 +242,7 @@ func (r *reversal) reverseMoney(entry *Reversal, moneyChanges []moneyChange, sha
 func (r *reversal) findCraftShare(source *origin) *big.Rat {
 	made, share := source.craft, new(big.Rat)
 	if made.outputQuantity.Sign() == 0 {
-		if source.deferralReason == "" && source.catalogReason == "" || r.includesRetained && r.isRetainedVendorSale(source) {
+		if source.deferralReason == "" && source.catalogReason == "" {
 			share.SetInt64(1)
 		}
 		return share
@@ -280,6 +281,16 @@ func (c *craft) findIndivisibleCause(share *big.Rat) string {
 	return ""
 }
 
+// sumInputs returns the faulty units of the inputs, and all of their units.
+func (c *craft) sumInputs() (faultyTotal, total *big.Int) {
+	faultyTotal, total = new(big.Int), new(big.Int)
+	for _, burned := range c.inputs {
+		addInt64(faultyTotal, burned.getFaultyQuantity())
+		addInt64(total, burned.quantity)
+	}
+	return faultyTotal, total
+}
+
 // reverseCraft returns a share of the inputs and of the money of the craft source. A vendor keeps the clean inputs, and their share of the money stands.
 func (r *reversal) reverseCraft(source *origin) {
 	made, share := source.craft, r.findCraftShare(source)
@@ -287,11 +298,8 @@ func (r *reversal) reverseCraft(source *origin) {
 		return
 	}
 	entry := r.getEntry(reversalKey{position: made.position, rule: ruleCraft})
-	faultyTotal, total := new(big.Int), new(big.Int)
 	for _, burned := range made.inputs {
 		holder, faultyQuantity := holderKey{burned.account, burned.itemType}, burned.getFaultyQuantity()
-		addInt64(faultyTotal, faultyQuantity)
-		addInt64(total, burned.quantity)
 		for _, faulty := range burned.lots {
 			quantity := new(big.Rat).SetInt64(faulty.quantity)
 			faulty.origin.undoUnits(quantity.Mul(quantity, share), source.hasCorrectedUnits)
@@ -303,7 +311,7 @@ func (r *reversal) reverseCraft(source *origin) {
 		}
 	}
 	if entry.Share = share; made.isVendorSale {
-		share.SetFrac(faultyTotal, total)
+		share.SetFrac(made.sumInputs())
 	}
 	r.reverseMoney(entry, made.moneyChanges, share)
 }

@@ -118,14 +118,15 @@ type trace struct {
 	// mintedMoney has the total of the faulty mints of each currency. chargeableMoney has those that are neither deferred nor a craft's.
 	mintedMoney     map[uint32]*big.Int
 	chargeableMoney map[walletKey]*big.Int
-	// chargeableMints has the changes that add up to chargeableMoney.
-	chargeableMints []timedMoneyChange
+	selectedMints   []selectedMint
 	deferredMoney   []deferredMint
 	// consumingKinds has the units that each kind of transaction has consumed.
 	consumingKinds map[string]*big.Int
 	// corrections has what the ticket's corrections have done to each account.
 	corrections   map[uint64]*accountCorrections
 	correctedLots []correctedLot
+	// legacyPlanTimestamps has the plans of the ticket with rule version 0 and all of selection that have corrected an account.
+	legacyPlanTimestamps map[int64]bool
 	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
 	burnedQuantities map[plannedStack]int64
 
@@ -167,7 +168,7 @@ func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
 		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{}, otherRegistrations: map[tickets.ID][]registration{},
 		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
-		earlierTraces: map[tickets.ID]*trace{},
+		earlierTraces: map[tickets.ID]*trace{}, legacyPlanTimestamps: map[int64]bool{},
 	}
 }
 
@@ -261,7 +262,7 @@ func (t *trace) addOrigin(created *origin) *origin {
 func (t *trace) extendOrigins(units *holding, event origin) {
 	for index := range units.lots {
 		extended := event
-		extended.previous = units.lots[index].origin
+		extended.previous, extended.arrivedQuantity = units.lots[index].origin, units.lots[index].quantity
 		units.lots[index].origin = t.addOrigin(&extended)
 	}
 }

@@ -133,6 +133,7 @@ func (e *marketEdit) recordFill(fill *meridianv1.Effect, sold holding, seller, b
 		wallets.addAmount(feeRecipient, command.MarketCurrency, fill.Amount)
 	}
 	terms := &transfer{position: getPosition(e.record), orderID: fill.OrderId, moneyChanges: wallets.listChanges(), quantity: fill.Quantity}
+	terms.legacySale = legacySale{seller: seller, buyer: buyer, currency: command.MarketCurrency, quantity: fill.Quantity, value: value, fee: fill.Amount}
 	e.trace.extendOrigins(&sold, origin{transfer: terms, sender: seller, holder: holderKey{buyer, fill.Commodity}})
 	return sold
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -12,6 +13,15 @@ import (
 
 func isMint(effect *meridianv1.Effect) bool {
 	return effect.Type == itemMinted || effect.Type == moneyMinted
+}
+
+// readSupplyChange returns the change of effect, which mints or burns money.
+func readSupplyChange(effect *meridianv1.Effect) moneyChange {
+	change := moneyChange{walletKey{effect.Account, effect.Currency}, big.NewInt(effect.Amount)}
+	if effect.Type == moneyBurned {
+		change.amount.Neg(change.amount)
+	}
+	return change
 }
 
 func hasFaultyUnits(burned input) bool { return len(burned.lots) > 0 }
@@ -106,24 +116,24 @@ func (e *stackEdit) findMintDeferralReason(mint *meridianv1.Effect) string {
 
 // completeCraft records the inputs and the outputs of the craft, and defers it unless they determine a share to reverse.
 func (e *stackEdit) completeCraft(ctx context.Context) error {
-	made, mintedMoney, selectedMoney := e.craftOrigin.craft, walletAmounts{}, walletAmounts{}
+	made, mintedMoney := e.craftOrigin.craft, walletAmounts{}
 	var firstOutput *meridianv1.Effect
 	var hasCleanMoney bool
 	for _, effect := range e.record.Effects {
+		if effect.Type == moneyBurned || effect.Type == moneyMinted && !e.isSelectedMint(effect) {
+			made.legacyMoneyChanges = append(made.legacyMoneyChanges, readSupplyChange(effect))
+		}
 		if !isMint(effect) {
 			continue
 		}
 		firstOutput = cmp.Or(firstOutput, effect)
 		made.hasMixedOutputs = made.hasMixedOutputs || effect.ItemType != firstOutput.ItemType || !slices.Equal(effect.Attributes, firstOutput.Attributes)
 		if addInt64(&made.outputQuantity, effect.Quantity); effect.Type == moneyMinted {
-			if mintedMoney.addAmount(effect.Account, effect.Currency, effect.Amount); e.isSelectedMint(effect) {
-				selectedMoney.addAmount(effect.Account, effect.Currency, effect.Amount)
-			}
+			mintedMoney.addAmount(effect.Account, effect.Currency, effect.Amount)
 			hasCleanMoney = hasCleanMoney || !e.hasFaultyInput && !e.isSelectedMint(effect)
 		}
 	}
 	made.inputs, made.mintedMoney, made.isVendorSale = e.inputs, mintedMoney.listChanges(), made.outputQuantity.Sign() == 0 && !e.isSelected
-	made.selectedMoney = selectedMoney.listChanges()
 	hasUnitPrice := true
 	if made.isVendorSale && slices.ContainsFunc(e.inputs, hasCleanUnits) {
 		var err error
@@ -139,7 +149,9 @@ func (e *stackEdit) completeCraft(ctx context.Context) error {
 	case e.record.Kind == kindJobDelivery && !e.hasFaultyInput:
 		// Its reversal would restore the contract item in the escrow.
 		reason = fmt.Sprintf("transaction %d delivers a job whose start is not faulty, so its inputs are unknown", e.record.TransactionId)
-		e.craftOrigin.isLegacyDeferral = true
+		made.isLegacyDeferral = len(e.inputs) == 1 && slices.ContainsFunc(e.record.Effects, func(effect *meridianv1.Effect) bool {
+			return effect.Type == itemMinted && effect.Account != e.inputs[0].account
+		})
 	case !hasUnitPrice || hasCleanMoney || slices.ContainsFunc(e.inputs, burnsOwnOutput):
 		reason = describeMissingPrice(e.record)
 	}
@@ -195,6 +207,8 @@ func (e *stackEdit) countMint(effect *meridianv1.Effect) {
 		addInt64(&getOrCreate(t.flows, effect.ItemType).minted, effect.Quantity)
 	} else {
 		addInt64(getOrCreate(t.mintedMoney, effect.Currency), effect.Amount)
+		isDeferred := e.craftOrigin == nil && e.findMintDeferralReason(effect) != ""
+		t.selectedMints = append(t.selectedMints, selectedMint{readSupplyChange(effect), e.record.Timestamp, e.craftOrigin, isDeferred})
 	}
 }
 
@@ -213,7 +227,6 @@ func (e *stackEdit) recordFaultyMoney() {
 	}
 	for _, change := range e.terms.moneyChanges {
 		if isFree[change.currency] {
-			t.chargeableMints = append(t.chargeableMints, timedMoneyChange{change, e.record.Timestamp})
 			total := getOrCreate(t.chargeableMoney, change.walletKey)
 			total.Add(total, change.amount)
 		}
@@ -249,7 +262,7 @@ func (e *stackEdit) recordTransfers() {
 	if len(terms.shipments) == 0 {
 		return
 	}
-	recorded := &transfer{position: getPosition(e.record)}
+	recorded := &transfer{position: getPosition(e.record), legacySale: readLegacySale(e.record)}
 	if e.craftOrigin == nil {
 		recorded.quantity = terms.findSoldQuantity()
 	}
@@ -269,7 +282,7 @@ func (e *stackEdit) recordTransfers() {
 		}
 		// The reversal of a craft includes the payments for its outputs.
 		if !isSale && !isGiftBySender[sent.sender] && (e.craftOrigin == nil || !sent.isMinted) {
-			event.permanentReason, event.isLegacyDeferral = describeMissingPrice(e.record), e.record.Kind == kindExchangeAcceptance
+			event.permanentReason, event.isUnpriced = describeMissingPrice(e.record), e.craftOrigin == nil
 		}
 		e.trace.extendOrigins(&arrived.holding, event)
 	}

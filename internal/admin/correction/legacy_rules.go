@@ -1,0 +1,277 @@
+package correction
+
+import (
+	"context"
+	"math/big"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// Rule version 0, that of release 57a4dd7e, priced each transaction by its record alone, and this file has those prices. No record says
+// which units a plan had, so each part of a plan is known only as a range.
+
+// legacySale is the price that rule version 0 gave quantity units of a transfer. It is the zero value for what that took for a gift.
+type legacySale struct {
+	seller, buyer        uint64
+	currency             uint32
+	quantity, value, fee int64
+	// isDeferred is true for an exchange without a unit price.
+	isDeferred bool
+}
+
+// readLegacySale returns a sale if record sends one stack, whose recipient pays the sender once, or if it accepts an exchange.
+func readLegacySale(record *meridianv1.TransactionRecord) legacySale {
+	shipments := slices.DeleteFunc(slices.Clone(record.Effects), func(effect *meridianv1.Effect) bool { return !isShipment(effect) })
+	first := shipments[0]
+	sold := legacySale{seller: first.Account, buyer: first.Counterparty}
+	if record.Kind == kindExchangeAcceptance {
+		return readLegacyExchange(record, shipments, sold)
+	}
+	payments := slices.DeleteFunc(slices.Clone(record.Effects), func(effect *meridianv1.Effect) bool {
+		return effect.Type != moneySent || effect.Account != sold.buyer || effect.Counterparty != sold.seller
+	})
+	if len(shipments) != 1 || len(payments) != 1 {
+		return legacySale{}
+	}
+	sold.currency, sold.quantity, sold.value = payments[0].Currency, first.Quantity, payments[0].Amount
+	return sold
+}
+
+// readLegacyExchange completes sold. Its price is the net amount of all the acceptor's payments.
+func readLegacyExchange(record *meridianv1.TransactionRecord, shipments []*meridianv1.Effect, sold legacySale) legacySale {
+	isBarter, hasOneType, isActorBuyer := false, true, sold.buyer == record.Actor
+	for _, sent := range shipments {
+		sold.quantity += sent.Quantity
+		isBarter, hasOneType = isBarter || sent.Counterparty != sold.buyer, hasOneType && sent.ItemType == shipments[0].ItemType && sold.quantity > 0
+	}
+	for _, payment := range record.Effects {
+		if payment.Type != moneySent || payment.Account == payment.Counterparty {
+			continue
+		}
+		if sold.currency = payment.Currency; (payment.Account == record.Actor) != isActorBuyer {
+			sold.value -= payment.Amount
+		} else if sold.value += payment.Amount; isActorBuyer {
+			sold.seller = payment.Counterparty
+		}
+	}
+	if isBarter || !hasOneType || sold.value <= 0 {
+		return legacySale{isDeferred: isBarter || sold.value > 0}
+	}
+	return sold
+}
+
+// selectedMint is a selected mint of money, all of which rule version 0 charged back from the account that got it.
+type selectedMint struct {
+	moneyChange
+	timestamp int64
+	// craftOrigin is nil outside a craft, where isDeferred says whether the present rules defer the mint.
+	craftOrigin *origin
+	isDeferred  bool
+}
+
+// accountChangeKey identifies a wallet, or the restorations of one type with equal attributes in an account.
+type accountChangeKey struct {
+	account uint64
+	changeKey
+}
+
+// legacyUnits counts the units of one origin whose past a legacy plan has reversed.
+type legacyUnits struct {
+	// minCovered is a lower bound of those that the present rules account for. The others have ended in a deferred sale to a vendor.
+	minCovered, minDeferred, maxDeferred big.Int
+	// isDeferred is true if the plan deferred all of them, and mayBeDeferred if the record does not decide that.
+	isDeferred, mayBeDeferred bool
+}
+
+func (u *legacyUnits) addUnits(added *legacyUnits, quantity int64, total *big.Int) {
+	for _, pair := range [][2]*big.Int{{&u.minCovered, &added.minCovered}, {&u.minDeferred, &added.minDeferred}, {&u.maxDeferred, &added.maxDeferred}} {
+		pair[0].Add(pair[0], getShare(big.NewInt(quantity), new(big.Rat).SetFrac(pair[1], total)))
+	}
+}
+
+func (u *legacyUnits) inheritDeferrals(earlier *legacyUnits) {
+	u.isDeferred, u.mayBeDeferred = u.isDeferred || earlier.isDeferred, u.mayBeDeferred || earlier.mayBeDeferred
+}
+
+// legacyPlan has the bounds of what the plan of rule version 0 with timestamp, and the ticket's earlier ones, have found due together.
+type legacyPlan struct {
+	*reversal
+	timestamp int64
+	units     map[*origin]*legacyUnits
+	parts     map[accountChangeKey]*legacyParts
+	// inputs awaits the attributes of its items.
+	inputs []legacyInput
+}
+
+// legacyInput is an input with clean units of the craft source.
+type legacyInput struct {
+	input
+	source *origin
+}
+
+// computeLegacyPlan needs the undone quantities of the last pass of r.
+func (r *reversal) computeLegacyPlan(ctx context.Context, timestamp int64) (*legacyPlan, error) {
+	p := &legacyPlan{reversal: r, timestamp: timestamp, units: map[*origin]*legacyUnits{}, parts: map[accountChangeKey]*legacyParts{}}
+	for _, source := range r.origins {
+		p.markDeferrals(source)
+	}
+	for _, corrected := range r.correctedLots {
+		if corrected.legacyPlanTimestamp != 0 && corrected.legacyPlanTimestamp <= timestamp {
+			addInt64(&p.units[corrected.origin].minCovered, corrected.quantity)
+		}
+	}
+	for _, source := range slices.Backward(r.origins) {
+		if source.craft != nil {
+			p.addCraft(source)
+		} else if source.previous != nil {
+			p.units[source.previous].addUnits(p.units[source], 1, big.NewInt(1))
+			p.addSale(source)
+		}
+	}
+	for _, minted := range r.selectedMints {
+		if minted.timestamp <= timestamp {
+			isDeferred := minted.isDeferred || minted.craftOrigin != nil && r.isDeferredCraft(minted.craftOrigin)
+			amount := new(big.Int).Neg(minted.amount)
+			getOrCreate(p.parts, minted.getChangeKey()).addPart(isDeferred, amount, amount)
+		}
+	}
+	return p, p.addInputs(ctx)
+}
+
+func (w walletKey) getChangeKey() accountChangeKey {
+	return accountChangeKey{w.account, changeKey{changeType: changeWallet, asset: w.currency}}
+}
+
+// isDeferredCraft reports whether a deferral has left all of the craft source unreversed.
+func (r *reversal) isDeferredCraft(source *origin) bool {
+	return (source.deferralReason != "" || source.catalogReason != "") && r.findCraftShare(source).Sign() == 0
+}
+
+// markDeferrals sets the flags of source, after those of the origins that it refers to.
+func (p *legacyPlan) markDeferrals(source *origin) {
+	units := getOrCreate(p.units, source)
+	// Rule version 0 followed a courier's goods only by their stacks, and deferred a craft that another ticket shared by its own trace.
+	units.mayBeDeferred = source.contract != nil && source.contract.deferralReason != ""
+	if sent := source.transfer; sent != nil {
+		units.isDeferred = sent.legacySale.isDeferred && sent.position.timestamp <= p.timestamp
+	}
+	if source.previous != nil {
+		units.inheritDeferrals(p.units[source.previous])
+	}
+	if made := source.craft; made != nil {
+		units.isDeferred, units.mayBeDeferred = made.isLegacyDeferral, made.outputQuantity.Sign() != 0 && p.isClaimedByOtherTicket(made)
+		for _, burned := range made.inputs {
+			for _, faulty := range burned.lots {
+				units.inheritDeferrals(p.units[faulty.origin])
+			}
+		}
+	}
+}
+
+func (t *trace) isClaimedByOtherTicket(made *craft) bool {
+	for _, other := range t.otherTraces {
+		if _, isClaimed := other.conversions[claimKey{made.position, conversionIndex, 0}]; isClaimed {
+			return true
+		}
+	}
+	return false
+}
+
+// addShares adds the part of amount for units, which are among arrivedQuantity of the total units that amount is for.
+func (p *legacyPlan) addShares(key accountChangeKey, amount *big.Int, units *legacyUnits, arrivedQuantity, total *big.Int) {
+	getPart := func(quantity *big.Int) *big.Int { return getShare(amount, new(big.Rat).SetFrac(quantity, total)) }
+	parts := getOrCreate(p.parts, key)
+	parts.addPart(false, getPart(&units.minCovered), getPart(new(big.Int).Sub(arrivedQuantity, &units.maxDeferred)))
+	parts.addPart(true, getPart(&units.minDeferred), getPart(&units.maxDeferred))
+}
+
+func (p *legacyPlan) addSale(source *origin) {
+	sent, units := source.transfer, p.units[source]
+	if sent == nil || sent.legacySale.quantity == 0 || sent.position.timestamp > p.timestamp || units.isDeferred {
+		return
+	}
+	if source.isUnpriced {
+		// The retained burns have no price in the present rules, so their refunds are deferred.
+		retained := getShare(big.NewInt(1), &source.undoneQuantity)
+		certain := getMin(retained, &units.minCovered)
+		units.minDeferred.Add(&units.minDeferred, certain)
+		units.maxDeferred.Add(&units.maxDeferred, retained)
+		units.minCovered.Sub(&units.minCovered, certain)
+	}
+	sold, arrivedQuantity := sent.legacySale, big.NewInt(source.arrivedQuantity)
+	p.addShares(walletKey{sold.buyer, sold.currency}.getChangeKey(), big.NewInt(sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
+	p.addShares(walletKey{sold.seller, sold.currency}.getChangeKey(), big.NewInt(sold.fee-sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
+}
+
+// addCraft adds the share of the outputs of source that the plan has reversed. Without outputs, it has reversed the faulty share of the inputs.
+func (p *legacyPlan) addCraft(source *origin) {
+	made, units := source.craft, p.units[source]
+	if units.isDeferred {
+		return
+	}
+	quantity, total := &made.outputQuantity, &made.outputQuantity
+	if total.Sign() == 0 {
+		quantity, total = made.sumInputs()
+		certain := new(big.Int)
+		if made.position.timestamp <= p.timestamp && !units.mayBeDeferred {
+			certain = quantity
+		}
+		if p.isDeferredCraft(source) {
+			units.minDeferred.Set(certain)
+			units.maxDeferred.Set(quantity)
+		} else {
+			units.minCovered.Set(certain)
+		}
+	} else if p.findCraftShare(source).Cmp(big.NewRat(1, 1)) == 0 {
+		// The present rules reverse all of it, and its past, also for the outputs that are deferred.
+		units.minCovered.Add(&units.minCovered, &units.minDeferred)
+		units.minDeferred.SetInt64(0)
+		units.maxDeferred.SetInt64(0)
+	}
+	if quantity.Sign() == 0 {
+		return
+	}
+	isInPlan := made.position.timestamp <= p.timestamp
+	for _, burned := range made.inputs {
+		for _, faulty := range burned.lots {
+			p.units[faulty.origin].addUnits(units, faulty.quantity, quantity)
+		}
+		if isInPlan && made.outputQuantity.Sign() != 0 && hasCleanUnits(burned) {
+			p.inputs = append(p.inputs, legacyInput{burned, source})
+		}
+	}
+	for _, change := range made.legacyMoneyChanges {
+		if isInPlan {
+			p.addShares(change.getChangeKey(), new(big.Int).Neg(change.amount), units, quantity, total)
+		}
+	}
+}
+
+// addInputs adds the restorations of each account and item type that has a deferred one. The others need no lookup of their attributes.
+func (p *legacyPlan) addInputs(ctx context.Context) error {
+	hasDeferral := map[holderKey]bool{}
+	for _, burned := range p.inputs {
+		if p.units[burned.source].maxDeferred.Sign() != 0 {
+			hasDeferral[holderKey{burned.account, burned.itemType}] = true
+		}
+	}
+	p.inputs = slices.DeleteFunc(p.inputs, func(burned legacyInput) bool { return !hasDeferral[holderKey{burned.account, burned.itemType}] })
+	var itemIDs []uint64
+	for _, burned := range p.inputs {
+		itemIDs = append(itemIDs, burned.itemID)
+	}
+	if err := p.loadAttributes(ctx, itemIDs); err != nil {
+		return err
+	}
+	for _, burned := range p.inputs {
+		made := burned.source.craft
+		attributes, err := p.findAttributes(burned.itemID, made.position)
+		if err != nil {
+			return err
+		}
+		key, cleanQuantity := accountChangeKey{burned.account, changeKey{changeRestoration, burned.itemType, attributes}}, burned.quantity-burned.getFaultyQuantity()
+		p.addShares(key, big.NewInt(cleanQuantity), p.units[burned.source], &made.outputQuantity, &made.outputQuantity)
+	}
+	return nil
+}

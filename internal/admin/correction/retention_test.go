@@ -1,0 +1,153 @@
+package correction
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/client/contract"
+)
+
+// Each case sends the corrections that release 57a4dd7e makes for its history.
+func TestFurtherPlansOfALegacyTicket(t *testing.T) {
+	world := startWorld(t)
+	var index uint32
+	for name, run := range map[string]func(*testCase){
+		"a refund that may have been netted is deferred":           checkPossiblyNettedRefundIsDeferred,
+		"a chargeback that a short wallet may have paid is listed": checkPossiblyPaidChargebackIsDeferred,
+		"the reversal of an even sale to a vendor stands":          checkEvenVendorSaleStaysReversed,
+		"a short wallet is not charged a deferred price":           checkShortWalletKeepsDeferredPrice,
+		"an unapplied step charges no deferred price":              checkUnappliedStepChargesNoDeferredPrice,
+		"the refund of a sale without a unit price stands":         checkLegacyRefundOfUnpricedSaleStands,
+		"a chargeback behind an unpriced exchange stands":          checkChargebackBehindUnpricedExchangeStands,
+		"a chargeback of a courier's goods stands":                 checkChargebackOfCourierGoodsStands,
+		"a chargeback of a shared sale to a vendor stands":         checkChargebackOfSharedVendorSaleStands,
+		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
+	} {
+		index += 10
+		t.Run(name, func(t *testing.T) { run(newTestCase(t, world, index)) })
+	}
+	world.auditSupply()
+}
+
+// expectUndecidedAmounts applies a new plan, and requires that nothing is due afterwards but the ranges expected, by account.
+func (c *testCase) expectUndecidedAmounts(expected ...string) {
+	c.Helper()
+	c.applyCompletely()
+	var actual []string
+	for _, deferral := range c.createOwnPlan().Deferrals {
+		if _, rest, isUndecided := strings.Cut(deferral.Reason, "a change between "); isUndecided {
+			amounts, _, _ := strings.Cut(rest, " is due")
+			actual = append(actual, amounts)
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		c.Fatalf("the plan defers the ranges %q, expected %q", actual, expected)
+	}
+}
+
+func (c *testCase) mintDeferredMoney(amount int64) {
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, amount).SetClaim(c.first, 7, c.first).Request())
+}
+
+// sellDeferredOre has c.second buy ore for 300 that only the present rules defer, and sell it to a vendor for vendorPrice.
+func (c *testCase) sellDeferredOre(vendorPrice int64) {
+	loot := client.NewLoot(client.Party{Account: c.first}, client.Stack{Type: c.ore, Quantity: 10}).SetReason(c.selection.Reasons[0]).SetClaim(c.first, 7, c.first)
+	itemID := c.call(loot.Request()).Action.CreatedItemIds[0]
+	c.call(c.newSale(itemID, 300).Request())
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, vendorPrice).Request())
+}
+
+// The plan has taken 500 of the mint without the refund, or all 700 beside a refund of 200, or anything between.
+func checkPossiblyNettedRefundIsDeferred(c *testCase) {
+	c.mintDeferredMoney(700)
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, c.mintFaultyOre(c.second, 10), client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 500).Request())
+	c.expectUndecidedAmounts("+0 and +200")
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+func checkPossiblyPaidChargebackIsDeferred(c *testCase) {
+	c.mintDeferredMoney(700)
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 100).Request())
+	c.expectUndecidedAmounts("-100 and +0")
+	c.expectState("0/10700 0/10000 0/10000")
+}
+
+func checkEvenVendorSaleStaysReversed(c *testCase) {
+	c.sellDeferredOre(300)
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 300).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+func checkShortWalletKeepsDeferredPrice(c *testCase) {
+	c.sellDeferredOre(700)
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.second, planTimestamp).BurnMoney(c.second, 1, 100).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10300 0/10000")
+}
+
+func checkUnappliedStepChargesNoDeferredPrice(c *testCase) {
+	c.sellDeferredOre(700)
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 300).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10400 0/10000")
+}
+
+// c.second has sold the ore on at its price, so the plan has no step for that account.
+func checkLegacyRefundOfUnpricedSaleStands(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	c.call(c.newSale(itemID, 300).SetClaim(c.first, 7, c.first).Request())
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, itemID, client.Destination{Account: c.third}).Pay(c.third, c.second, 1, 300).Request())
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.third, planTimestamp).BurnStack(c.third, itemID).MintMoney(c.third, 1, 300).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+func checkChargebackBehindUnpricedExchangeStands(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	acceptance, err := contract.NewExchangeAcceptance(client.Party{Account: c.second}, c.offerStacks(contract.Exchange{Currency: 1, Price: 300}, itemID))
+	c.commitStep(acceptance.SetClaim(c.second, 7, c.second), err)
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 700).Request())
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.second, planTimestamp).BurnMoney(c.second, 1, 400).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+func checkChargebackOfCourierGoodsStands(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	open := c.shipStack(c.first, c.second, itemID)
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 700).Request())
+	c.commitStep(contract.NewCourierCancellation(client.Party{Account: c.second}, open), nil)
+	c.call(c.newLegacyCorrection(c.second).BurnMoney(c.second, 1, 700).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("0/11000 0/9000 0/10000")
+}
+
+// The other ticket has selected the vendor's payment.
+func checkChargebackOfSharedVendorSaleStands(c *testCase) {
+	itemID, other := c.mintFaultyOre(c.first, 10), c.selection
+	other.Reasons = []uint32{c.selection.Reasons[0] + 1}
+	c.registerTicket(c.Name()+"-other", other)
+	c.registerTicket(c.Name(), c.selection)
+	c.call(newTransaction(c.first, "vendor").SetReason(other.Reasons[0]).BurnStack(c.first, itemID).MintMoney(c.first, 1, 700).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).Request())
+	c.expectDeferrals(1, "also has faulty units of ticket")
+}
+
+func checkRestorationBehindVendorSaleStands(c *testCase) {
+	shipID := c.craftShip(c.mintStack(c.first, c.ore, 50, 0), c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	c.call(newTransaction(c.first, "vendor").BurnStack(c.first, shipID).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).MintItem(client.Stack{Type: c.ore, Quantity: 50}, client.Destination{Account: c.first}).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("50/10000 0/10000 0/10000")
+}
