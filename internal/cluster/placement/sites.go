@@ -84,11 +84,29 @@ func (p *planner) awaitsNodeInBetterSite(others []replica, target *node) bool {
 	})
 }
 
-// SpreadOverSites returns only those decisions of Plan that the sites require, also if cluster.IsPaused.
+// SpreadOverSites returns only those decisions of Plan that the sites require, also if cluster.IsPaused. A new cluster waits for these
+// moves, which copy almost nothing, so they do not wait for a target that is down to become dead.
 func SpreadOverSites(cluster Cluster) []Decision {
 	p := newPlanner(cluster)
+	for _, g := range p.groups {
+		p.replaceUnavailableTarget(g)
+	}
 	p.spreadOverSites()
 	return p.decisions
+}
+
+// replaceUnavailableTarget redirects a move of g whose target cannot take the replica, if a node in an equally good site can.
+func (p *planner) replaceUnavailableTarget(g *group) {
+	index := slices.IndexFunc(g.replicas, func(r replica) bool { return r.IsIncoming && !r.node.CanTakeReplicas })
+	if index < 0 || !g.IsMovable {
+		return
+	}
+	source := g.replicas[index].node
+	others := g.listOtherReplicas(source)
+	target := p.findTarget(others, func(n *node) bool { return n.IsHealthy })
+	if target != nil && p.sites.getPenalty(others, target.site) <= p.sites.getPenalty(others, source.site) {
+		p.moveReplica(g, source, target, "the node is down or lacks space, and the shards start after this move")
+	}
 }
 
 // spreadOverSites moves a replica of each group that the loss of one site would stop, or that has none in a leading site.

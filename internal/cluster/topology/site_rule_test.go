@@ -16,6 +16,15 @@ var siteSeedCount = flag.Uint64("site-seeds", 3, "the number of seeds of TestNoV
 
 // startClusterInSites forms a cluster with a node, in a rack of its own, for each letter of sites. It returns once the shards are placed.
 func startClusterInSites(t *testing.T, sites string, shardCount int) *testCluster {
+	c := startFormingClusterInSites(t, sites, len(sites), shardCount)
+	if !c.RunUntil(func() bool { return len(c.findAgent().State().Groups[0].Placement) > 0 }, time.Minute) {
+		t.Fatal("the shards were not placed")
+	}
+	return c
+}
+
+// startFormingClusterInSites is startClusterInSites for `meridian init --nodes initialNodeCount`, and returns once all nodes have joined.
+func startFormingClusterInSites(t *testing.T, sites string, initialNodeCount, shardCount int) *testCluster {
 	const replicaCount = 3
 	joins := make([]*meridianv1.JoinRequest, len(sites))
 	for index := range joins {
@@ -23,7 +32,7 @@ func startClusterInSites(t *testing.T, sites string, shardCount int) *testCluste
 		joins[index].Location.Site = sites[index : index+1]
 	}
 	c := newEmptyCluster(t)
-	unformed, err := NewUnformedState(newTestSettings(len(sites), shardCount, replicaCount), nil)
+	unformed, err := NewUnformedState(newTestSettings(initialNodeCount, shardCount, replicaCount), nil)
 	c.check(err)
 	formation := NewFormation(unformed, "formation", joins[0])
 	for _, join := range joins[1:replicaCount] {
@@ -37,9 +46,6 @@ func startClusterInSites(t *testing.T, sites string, shardCount int) *testCluste
 	}
 	for _, join := range joins[replicaCount:] {
 		c.joinNode(join.Location)
-	}
-	if !c.RunUntil(func() bool { return len(c.findAgent().State().Groups[0].Placement) > 0 }, time.Minute) {
-		t.Fatal("the shards were not placed")
 	}
 	return c
 }
@@ -84,6 +90,31 @@ func TestShardsArePlacedOnlyOnceTheTopologyGroupSurvivesEachSite(t *testing.T) {
 	c := startClusterInSites(t, "xxyyzz", 2)
 	c.runWithSiteChecks(5 * time.Second)
 	c.waitUntilSettled(time.Minute)
+}
+
+// Node 4 is the target of the topology group's move to the third site. Node 5 joins after its death, in that site or in another.
+func TestNewClusterReplacesTheDeadTargetOfItsFirstMove(t *testing.T) {
+	for _, site := range []string{"z", "y"} {
+		c := startFormingClusterInSites(t, "xxyz", 4, 2)
+		if !c.RunUntil(func() bool { return slices.Contains(c.nodes[1].agent.State().FindGroup(topologyGroupID).Placement, 4) }, time.Minute) {
+			t.Fatal("node 4 did not become the target of a move")
+		}
+		c.nodes[4].Kill()
+		location := newLocation(4, 5)
+		location.Site = site
+		c.joinNode(location)
+		hasShards := func() bool { return len(c.findAgent().State().Groups[0].Placement) > 0 }
+		if isPlaced := c.RunUntil(hasShards, testDeadNodeTimeout/2); isPlaced != (site == "z") {
+			t.Fatalf("node 5 is in site %s: the shards are placed: %t, expected that only with a live node in each site", site, isPlaced)
+		} else if !isPlaced {
+			if status := c.getStatus(); !hasWarning(status, "the shards also wait until the topology group") {
+				t.Errorf("warnings %q, expected one that names the topology group", status.Warnings)
+			}
+			c.startNode(4)
+			c.waitUntilSettled(time.Minute)
+		}
+		c.runWithSiteChecks(time.Second)
+	}
 }
 
 // Each step is a command of an operator, during which one node may be down for less than the dead node timeout.

@@ -263,6 +263,10 @@ func (b *statusBuilder) addWarnings() {
 	if settings := b.state.Settings; len(b.state.Groups[0].Placement) == 0 {
 		b.addWarning("the shards start when %d nodes in at least %d racks are up; now %d nodes are up, in %d racks",
 			settings.InitialNodeCount, settings.ReplicaCount, liveCount, b.state.countActiveRacks(0))
+		if group := b.state.FindGroup(topologyGroupID); len(b.state.listActiveSites()) >= minIndependentSiteCount && len(group.Placement) > 0 {
+			b.addWarning("with %d or more sites, the shards also wait until the topology group survives the loss of any site, and is caught up on nodes %v",
+				minIndependentSiteCount, group.Placement)
+		}
 		return
 	}
 	var leaderless []uint32
