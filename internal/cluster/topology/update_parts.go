@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -41,7 +42,12 @@ type updateTransfer struct {
 	requestStamp uint64
 	timeoutTick  int64
 	timeoutCount int
+	// hasSupplier is supplier != 0 as of the last tick. Only it may be used outside the Agent's queue.
+	hasSupplier atomic.Bool
 }
+
+// IsReceivingParts reports whether the node awaits a part of large changes that a peer has offered.
+func (a *Agent) IsReceivingParts() bool { return a.transfer.hasSupplier.Load() }
 
 type transferPeer struct {
 	// acceptsParts is false for an earlier release, which gets no large update before resendTick.
@@ -70,6 +76,7 @@ func (t *updateTransfer) runTick() {
 	if t.supplier != 0 && t.agent.tick >= t.timeoutTick {
 		t.supplier, t.timeoutCount = 0, min(t.timeoutCount+1, maxPartTimeoutCount)
 	}
+	t.hasSupplier.Store(t.supplier != 0)
 }
 
 // endRequest allows the next request, if node has the pending one.

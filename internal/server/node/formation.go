@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -75,6 +76,9 @@ type unformedNode struct {
 	// joinArrivals is signalled after each join, and foundStates receives the topology of a formed cluster.
 	joinArrivals chan struct{}
 	foundStates  chan topology.State
+	lookup       *seedLookup
+	// hasFoundCluster is set as soon as a formed cluster answers, which may be long before its topology has arrived.
+	hasFoundCluster atomic.Bool
 
 	mutex     sync.Mutex
 	formation *topology.Formation
@@ -91,6 +95,7 @@ func (p *process) formCluster(ctx context.Context) error {
 		joinArrivals: make(chan struct{}, 1), foundStates: make(chan topology.State, 1),
 		formation: topology.NewFormation(topology.State{Topology: identity.Topology}, fmt.Sprintf("%016x", rand.Uint64()), p.newJoinRequest(0, nil).CloneVT()),
 	}
+	n.lookup = n.newSeedLookup()
 	certificate, err := authority.IssueNodeIdentity(firstNodeID, p.listCertificateHosts()...)
 	if err != nil {
 		return err
@@ -176,17 +181,21 @@ func (n *unformedNode) listSearchAddresses() []string {
 func (n *unformedNode) searchAllAddresses(ctx context.Context) (isAbsent bool) {
 	addresses := n.listSearchAddresses()
 	n.searchCluster(ctx, addresses)
-	return len(n.foundStates) == 0 && slices.Equal(addresses, n.listSearchAddresses())
+	return !n.hasFoundCluster.Load() && slices.Equal(addresses, n.listSearchAddresses())
 }
 
 // searchCluster asks the nodes at the client addresses for their topology.
 func (n *unformedNode) searchCluster(ctx context.Context, addresses []string) {
-	n.askSeeds(ctx, addresses, &meridianv1.PeerAddresses{}, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
-		if response.TopologyChanges.GetSettings() == nil {
+	n.lookup.fetchChanges(ctx, addresses, &meridianv1.PeerAddresses{}, func(response *meridianv1.PeerAddresses) {
+		if response.TopologyChanges.GetSettings() != nil {
+			n.hasFoundCluster.Store(true)
+		}
+	}, func(changes *meridianv1.Topology) {
+		if changes.GetSettings() == nil {
 			return
 		}
 		select {
-		case n.foundStates <- topology.State{Topology: response.TopologyChanges}:
+		case n.foundStates <- topology.State{Topology: changes}:
 		default:
 		}
 	})

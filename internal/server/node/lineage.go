@@ -101,9 +101,8 @@ func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string
 	if p.hasJoined {
 		return addresses, err
 	}
-	// The credentials may be too large for addressLookupTimeout.
-	request := &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version, OmitsCredentials: true}
-	p.askSeeds(ctx, p.listContacts(p.cached), request, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {
+	request := &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version}
+	p.newSeedLookup().askSeeds(ctx, p.listContacts(p.cached), request, addressLookupTimeout, func(_ string, response *meridianv1.PeerAddresses) {
 		if response.TopologyChanges != nil {
 			addAddress(response.TopologyChanges)
 		}

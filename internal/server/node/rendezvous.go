@@ -99,7 +99,10 @@ func (s *adminService) ExchangePeerAddresses(ctx context.Context, request *merid
 
 // findPeers exchanges addresses with the seeds, in turn, until the topology's leader has answered this node.
 func (p *process) findPeers(ctx context.Context) {
-	seeds := p.listSeeds()
+	// The leader supplies what a download in progress has yet to.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	seeds, lookup := p.listSeeds(), p.newSeedLookup()
 	for round := 0; len(seeds) > 0; round++ {
 		select {
 		case <-ctx.Done():
@@ -113,18 +116,22 @@ func (p *process) findPeers(ctx context.Context) {
 		for offset := range min(rendezvousSeedCount, len(seeds)) {
 			asked = append(asked, seeds[(round*rendezvousSeedCount+offset)%len(seeds)])
 		}
-		go p.exchangeAddresses(ctx, asked)
+		go p.exchangeAddresses(ctx, lookup, asked)
 	}
 }
 
-// exchangeAddresses returns once the node has the addresses and the topology of each of seeds that answers.
-func (p *process) exchangeAddresses(ctx context.Context, seeds []string) {
+// exchangeAddresses takes the addresses of each of seeds that answers, and the topology of one that has a newer one.
+func (p *process) exchangeAddresses(ctx context.Context, lookup *seedLookup, seeds []string) {
 	agent, request := p.core.Agent(), p.addresses.list()
 	request.TopologyVersion = agent.State().Version
-	p.askSeeds(ctx, seeds, request, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
-		p.addresses.merge(response)
+	if agent.IsReceivingParts() {
+		// A download would share the link with the same changes.
+		lookup.askSeeds(ctx, seeds, request, rendezvousTimeout, func(_ string, response *meridianv1.PeerAddresses) { p.addresses.merge(response) })
+		return
+	}
+	lookup.fetchChanges(ctx, seeds, request, p.addresses.merge, func(changes *meridianv1.Topology) {
 		merged := make(chan struct{})
-		agent.MergeChanges(response.TopologyChanges, func() { close(merged) })
+		agent.MergeChanges(changes, func() { close(merged) })
 		select {
 		case <-merged:
 		case <-ctx.Done():
@@ -132,21 +139,8 @@ func (p *process) exchangeAddresses(ctx context.Context, seeds []string) {
 	})
 }
 
-// askSeeds sends request to all seeds at once, and returns when receive has handled the responses, which it does concurrently.
-func (p *process) askSeeds(ctx context.Context, seeds []string, request *meridianv1.PeerAddresses, timeout time.Duration, receive func(*meridianv1.PeerAddresses)) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, seed := range seeds {
-		calls.Go(func() {
-			if response, err := p.askSeed(ctx, seed, request); err != nil {
-				p.logger.Debug("cannot exchange peer addresses", "seed", seed, "error", err)
-			} else {
-				receive(response)
-			}
-		})
-	}
-	calls.Wait()
+func (p *process) newSeedLookup() *seedLookup {
+	return &seedLookup{askSeed: p.askSeed, logger: p.logger, downloadTimeout: rendezvousTimeout}
 }
 
 func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
