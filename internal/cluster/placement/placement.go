@@ -87,6 +87,8 @@ type Group struct {
 	// IsInPlace says that its voters are exactly Replicas, and that all have caught up.
 	IsInPlace   bool
 	IsSplitting bool
+	// LacksSplitSpace says that the node of a replica has too little free space for a split.
+	LacksSplitSpace bool
 	// AwaitsStalledSplit says that its split follows one that has no leader or is overdue, and so may wait for long.
 	AwaitsStalledSplit bool
 	// IsDamaged says that its leader can send no snapshot.

@@ -139,7 +139,7 @@ func (p *planner) findMaxShardRate() (maxRate float64, leaderCount int) {
 
 // canSplit accepts a node that is not healthy: a saturated one counts as slow beside idle ones, and needs the split most.
 func (g *group) canSplit() bool {
-	return !g.IsTopology && g.canMoveFreely() &&
+	return !g.IsTopology && g.canMoveFreely() && !g.LacksSplitSpace &&
 		!slices.ContainsFunc(g.replicas, func(r replica) bool {
 			return !r.node.IsActive || !r.node.CanTakeReplicas || len(r.node.shards)+r.node.splitCount >= max(minReplicaLimit, maxReplicasPerCore*r.node.CoreCount)
 		})

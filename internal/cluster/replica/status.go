@@ -44,6 +44,8 @@ type Status struct {
 	ObsoleteGroups []GroupID
 	// DiskFull reports that the node accepts no entries for lack of disk space.
 	DiskFull bool
+	// AvailableBytes is the free space of the disk, or 0 if that is unknown.
+	AvailableBytes uint64
 	// LacksSpace reports that a recently offered snapshot does not fit on the disk.
 	LacksSpace bool
 	// SyncLatency is a moving average of the time that a write takes to become durable, or the age of
@@ -127,7 +129,7 @@ type MemberStatus struct {
 
 func (h *Host) publishStatus() {
 	status, stats := h.counters, h.log.Stats()
-	status.DiskFull, status.LogBytes = h.disk.isFull, h.getLogBytes()
+	status.DiskFull, status.AvailableBytes, status.LogBytes = h.disk.isFull, h.disk.availableBytes, h.getLogBytes()
 	status.StoredVersion = h.dataVersion.durable
 	status.LacksSpace = h.refused.isCurrent(h)
 	status.SyncLatency = max(h.writes.averageLatency, h.writes.getOldestAge(h.now))

@@ -20,7 +20,10 @@ func (p *planner) applyDecisions(decisions []placement.Decision) {
 			p.editGroup(decision.Group).Placement = decision.Nodes
 			p.recordChange(decision.Group, decision.Description)
 		case placement.Split:
-			p.addChild(p.FindGroup(decision.Group), decision.FirstSlot, true, decision.Description)
+			// The earlier decisions may have taken the space.
+			if shard := p.FindGroup(decision.Group); p.newSplitSpace(p.leaders).checkShard(shard) == nil {
+				p.addChild(shard, decision.FirstSlot, true, decision.Description)
+			}
 		case placement.Merge:
 			p.planMerge(decision.Lower, decision.Group, true, decision.Description)
 		}
@@ -116,8 +119,10 @@ func (p *planner) describeCluster(groups []*meridianv1.GroupRecord) placement.Cl
 	if first := p.findPlannedParent(p.loads.firstChild); first != nil && p.loads.firstSplitTickCount >= p.loads.settledCount {
 		stalled = first
 	}
+	space := p.newSplitSpace(p.leaders)
 	for index, group := range groups {
 		cluster.Groups[index] = p.describeGroup(group)
+		cluster.Groups[index].LacksSplitSpace = space.checkShard(group) != nil
 		cluster.Groups[index].AwaitsStalledSplit = stalled != nil && group.Child.GetId() > stalled.Child.Id
 	}
 	if upper := p.findMergingShard(); upper != nil {

@@ -21,6 +21,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	report := &meridianv1.NodeReport{Incarnation: a.incarnation, Location: a.options.Location, Usage: &meridianv1.NodeUsage{
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes, DamagedStatesTotal: status.DamagedStateCount,
+		DiskAvailableBytes: status.AvailableBytes,
 	}}
 	report.Binary, report.StoredVersion, report.Stopping = DescribeBinary(a.options.Release), uint32(status.StoredVersion), a.isStopping
 	// A node that only receives replicas may write nothing to its log. A shorter stall may be the deletion of a large replica.

@@ -157,6 +157,9 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	case !isInPlace(shard, leaders[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
+	if err := p.newSplitSpace(leaders).checkShard(shard); err != nil {
+		return 0, err
+	}
 	return p.addChild(shard, (shard.FirstSlot+shard.LastSlot+1)/2, false, "split in the middle: an operator asked for it"), nil
 }
 
