@@ -197,6 +197,7 @@ func (a *Agent) handleDisconnect(node platform.NodeID) {
 		a.controller.handleDisconnect(uint32(node))
 	}
 	a.transfer.endRequest(node)
+	delete(a.conflictTicks, node)
 	a.failRequests(func(request *pendingRequest) bool { return request.destination == node })
 	if node == a.leader {
 		a.tryNextLeader()

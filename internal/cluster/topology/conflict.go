@@ -14,7 +14,7 @@ import (
 const (
 	// conflictReplyTickCount is the least time between two replies to a node of a conflicting history.
 	conflictReplyTickCount = 10
-	// conflictReportTickCount is how long such a node is reported after its last message.
+	// conflictReportTickCount is how long such a node is reported after its last message, unless its process is known to have ended.
 	conflictReportTickCount = 600
 )
 
