@@ -44,11 +44,46 @@ Stopping only the shards that were created after the fork was rejected: if the r
 
 **Tests.** `TestShardThatAnObsoleteHistoryHasCreatedStopsAtFirstContact`. The tester's schedules then had 0 of 12 mints acknowledged, for a split and for a merge, while the real shards went on.
 
+### A voter without a leader deleted itself
+
+**Found by** the author (a model) of that fix, by reading. Reproduced on six processes, in a cluster that 6d71639 had created, with images from version 4. The real voters 5 and 6 started one at a time, beside an obsolete history with a higher index.
+Both deleted their replicas and took its snapshots: the balance was 263,000 in place of 1,020.
+
+**Cause.** Without branches, only a leader can test a configuration with a higher index. A replica without one took it for its own removal.
+
+**Fix.** Unless branches identify both histories, a voter ignores a peer's removal while it could still form a quorum, with those of its voters that its topology has in the group and the removal has not. Once they run, their leader finds the conflict.
+The same schedule then stopped both histories, and after the documented steps the balance was 1,020.
+
+| Option | Result |
+|---|---|
+| Keep the files of every voter that is removed without proof | Rejected. Each dead node that returns to such a cluster would keep a whole replica, and warn of lost actions |
+| Ask the other voters to confirm the removal | Rejected. One that is dead would block the node's next replica, which may be the replacement of that very voter |
+| Compare the topology with the removal (chosen) | No message and no state. A voter that only lags has no quorum left, since its peers are in the removal or have left the group |
+
+**Cost.** None in a cluster that was created at version 5 or later. In an earlier one, a removed voter may keep its replica until its node has heard from the topology's leader.
+Two removed voters that are both placed in the group again, before either has seen a topology without itself, would wait for each other until one is drained. That is by reading, and needs a growth to five replicas.
+Three successive deaths in such a cluster were repaired as fast as before.
+
+**Tests.** `TestLeaderlessVoterOutlastsARemovalByAHistoryWithoutBranches`, and `TestLaggingVoterOfAHistoryWithoutBranchesDeletesItself` for the ordinary removal.
+
+### The warning outlasted the other history
+
+An independent tester (a model) saw the warning about two topologies after the other history's nodes had stopped. A node was reported for a minute after its last message. The end of its process now clears that:
+on six processes the warning ended at once, in place of after 60 s. A node that vanishes without closing its connections is still reported for the minute. `TestWarningOfAnotherTopologyEndsWithItsNodes`.
+
 ## What remains
 
-- Between the commit of an abandoned change and that of its branch, one round trip later, an obsolete replica looks like a history that never resumed. If it meets a real one that had rebooted before its move, it wins. The loser's files are kept.
-- A replica without a leader still deletes itself on the word of a configuration with a higher index, unless it has proof of a fork. Without branches, as at version 4, it may have none.
-- Two topologies that are both at version 4 mix.
+Neither case is fixed. Each has a test that is expected to fail.
+
+**An obsolete replica that has committed an abandoned change, but not yet its branch,** looks like a history that never resumed. If it meets a real one that had rebooted before its move, it wins, and the loser's files are kept.
+A first test could not reach that state, because one append carries the change and the branch. `TestLimitObsoleteReplicaWinsBeforeItsBranchCommits` also needs several MiB of uncommitted entries after the change, and the loss of the replica's peers between two appends.
+
+No fix was built. That replica's configuration is exactly that of a history which committed the change and never forked, so no receiver can tell them apart. The sender could withhold a configuration that it has committed since its recovery, until a branch follows.
+But no branch follows if it has rejoined a running group, and it would then be no witness of a real move, which prevents the much likelier forks. Telling those apart across a restart needs a mark in the log and in the messages, and so a new cluster version.
+
+**Two topologies that are both at version 4 mix**: `TestLimitTopologiesAtClusterVersion4Mix`. The real nodes can then take the obsolete placements, and delete their replicas on that word.
+Version 4 stores and sends nothing that differs between a fork and a later version of the same history, and its formats are fixed by 3ff4562. Refusing a higher version would strand every node that has lagged.
+`finalize-upgrade` ends the case, also for images from before it: a topology ignores one of a lower cluster version.
 
 ## No rule prevents the fork itself
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // expectConflict fails unless the replicas of nodes stop and stay, and no node leads or has discarded a history.
@@ -146,29 +147,68 @@ func TestNoIndexOrdersAForkFromBeforeClusterVersion5(t *testing.T) {
 	}
 }
 
-// The image of node 1 ends with a change of members that the present history drops, and the obsolete one commits.
+// forkDuringAChange is restoreFormerVoters for an image of node 1 that ends with a change of members, which the present history drops,
+// and with entries for laterAppendCount full appends.
+func forkDuringAChange(t *testing.T, hasPresentBranch bool, laterAppendCount int) (c *testCluster, present []*testNode, presentIndex uint64) {
+	c = newTestCluster(t, 1, 7, 3)
+	leader := c.waitForLeader(c.nodes...)
+	c.Partition(leader.ID())
+	for range 30 {
+		leader.machines[testGroup].group.Propose(leader.getLeadership(), []byte("uncommitted"))
+	}
+	c.RunFor(10 * time.Millisecond)
+	leader.host.postRequest(func() {
+		leader.host.groupsByID[testGroup].proposeChange(raftpb.ConfChangeAddLearnerNode, InitialID(7))
+	})
+	for range laterAppendCount {
+		leader.machines[testGroup].group.Propose(leader.getLeadership(), make([]byte, maxAppendBytes))
+	}
+	c.RunFor(100 * time.Millisecond)
+	restoreImages := c.saveImages()
+	c.waitForLeader(c.nodes[1:3]...)
+	c.Heal()
+	if c.waitUntilReplicated(c.nodes[:3]...); hasPresentBranch {
+		c.cutPower(c.nodes[:3]...)
+		c.startAtVersion5(c.nodes[:3]...)
+		c.writeValues(1)
+	}
+	present, presentIndex = c.replaceVoters(restoreImages, 4, 5, 6)
+	return c, present, presentIndex
+}
+
+// A replica of the obsolete history has committed the abandoned change, and is cut off from its peers before it commits the branch.
+func TestLimitObsoleteReplicaWinsBeforeItsBranchCommits(t *testing.T) {
+	c, present, presentIndex := forkDuringAChange(t, true, 4)
+	c.startAtVersion5(c.nodes[:3]...)
+	hasOnlyTheChange := func(n *testNode) bool {
+		g := n.host.groupsByID[testGroup]
+		return g != nil && g.configuration.index > presentIndex && len(g.configuration.branches) == 0
+	}
+	if !c.RunUntil(func() bool { return slices.ContainsFunc(c.nodes[:3], hasOnlyTheChange) }, time.Minute) {
+		t.Fatal("no replica has committed the abandoned change without the branch")
+	}
+	survivor := c.nodes[slices.IndexFunc(c.nodes[:3], hasOnlyTheChange)]
+	for _, n := range c.nodes[:3] {
+		if n != survivor {
+			c.BlockLink(n.ID(), survivor.ID())
+			n.Kill()
+		}
+	}
+	c.startNodes(present...)
+	c.RunFor(10 * time.Second)
+	var violation error
+	for _, n := range present {
+		if len(n.host.Status().ObsoleteGroups) > 0 {
+			violation = fmt.Errorf("node %d has set the present history aside", n.ID())
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The obsolete history commits the abandoned change.
 func TestAbandonedChangeDoesNotMakeAnObsoleteHistoryWin(t *testing.T) {
 	for _, hasPresentBranch := range []bool{false, true} {
-		c := newTestCluster(t, 1, 7, 3)
-		leader := c.waitForLeader(c.nodes...)
-		c.Partition(leader.ID())
-		for range 30 {
-			leader.machines[testGroup].group.Propose(leader.getLeadership(), []byte("uncommitted"))
-		}
-		c.RunFor(10 * time.Millisecond)
-		leader.host.postRequest(func() {
-			leader.host.groupsByID[testGroup].proposeChange(raftpb.ConfChangeAddLearnerNode, InitialID(7))
-		})
-		c.RunFor(100 * time.Millisecond)
-		restoreImages := c.saveImages()
-		c.waitForLeader(c.nodes[1:3]...)
-		c.Heal()
-		if c.waitUntilReplicated(c.nodes[:3]...); hasPresentBranch {
-			c.cutPower(c.nodes[:3]...)
-			c.startAtVersion5(c.nodes[:3]...)
-			c.writeValues(1)
-		}
-		present, presentIndex := c.replaceVoters(restoreImages, 4, 5, 6)
+		c, present, presentIndex := forkDuringAChange(t, hasPresentBranch, 0)
 		c.startObsoleteHistory(1)
 		if branches := findLeader(c.nodes).getBranches(); len(branches) != 1 || branches[0].ConfigurationIndex <= presentIndex {
 			t.Fatalf("the obsolete history has the branches %v, expected one under a configuration after index %d", branches, presentIndex)
@@ -177,4 +217,64 @@ func TestAbandonedChangeDoesNotMakeAnObsoleteHistoryWin(t *testing.T) {
 		c.expectConflict(c.nodes[:6]...)
 		c.keepHistory(c.acknowledged, present...)
 	}
+}
+
+// The present voters 4 and 5 start one at a time, so neither has a leader. Each asks node 1, which has the obsolete history and a higher index.
+func TestLeaderlessVoterOutlastsARemovalByAHistoryWithoutBranches(t *testing.T) {
+	if clusterversion.Oldest >= clusterversion.Version5 {
+		t.Skip("this binary does not run at an earlier version")
+	}
+	for _, hasRebooted := range []bool{false, true} {
+		c, present, _ := restoreFormerVoters(t, 1, 5, 1, 4, 5)
+		for _, n := range c.nodes {
+			n.topology = fixedTopology{nodeCount: len(c.nodes), predatesBranches: true}
+		}
+		c.startNodes(c.nodes[:3]...)
+		_, obsolete := c.moveObsoleteHistory()
+		for _, n := range present[1:] {
+			if n.topology = (fixedTopology{nodeCount: 5, isActive: true, predatesBranches: true}); hasRebooted {
+				c.cutPower(n)
+			}
+			c.startNodes(n)
+			if c.RunFor(10 * time.Second); n.getStatus().Replica == 0 {
+				t.Fatalf("rebooted %t: node %d has deleted its replica of the present history", hasRebooted, n.ID())
+			}
+			n.Kill()
+		}
+		if c.startNodes(present[1:]...); !hasRebooted {
+			c.expectConflict(slices.Concat(present[1:], obsolete)...)
+		}
+		for _, n := range present[1:] {
+			n.topology = nil
+		}
+		c.keepHistory(c.acknowledged, present[1:]...)
+	}
+}
+
+// Node 3 misses its removal. Node 2 is down, and has been replaced too or is still a voter.
+func TestLaggingVoterOfAHistoryWithoutBranchesDeletesItself(t *testing.T) {
+	for _, placement := range [][]platform.NodeID{{1, 2, 5}, {1, 5, 6}} {
+		c := newTestCluster(t, 1, 6, 3)
+		c.writeValues(1)
+		c.nodes[2].Kill()
+		c.setPlacement(placement...)
+		c.waitUntilReplicated(c.nodes[placement[0]-1], c.nodes[placement[1]-1], c.nodes[placement[2]-1])
+		c.nodes[1].Kill()
+		c.nodes[2].topology = placedTopology{fixedTopology{nodeCount: len(c.nodes), predatesBranches: true}, placement}
+		c.startNodes(c.nodes[2])
+		c.RunFor(5 * time.Second)
+		if id := c.nodes[2].getStatus().Replica; id != 0 {
+			t.Errorf("placement %v: node 3 has the replica %v, expected none", placement, id)
+		}
+	}
+}
+
+// placedTopology has had the placement from its leader.
+type placedTopology struct {
+	fixedTopology
+	placement []platform.NodeID
+}
+
+func (p placedTopology) ListPossibleVoters(GroupID) []platform.NodeID {
+	return slices.Clone(p.placement)
 }

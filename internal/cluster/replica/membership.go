@@ -387,6 +387,7 @@ func (g *group) handleRemoval(settled configuration) {
 	case !g.phase.knowsConfiguration() || known.index == 0 || !g.admitConfiguration(settled) || !isNewer || settled.hasMember(g.replica):
 	case g.phase.runsRaft() && g.leader != 0 && known.hasVoter(g.replica) && !slices.Contains(known.leaving, g.replica):
 		g.challengeConfiguration(settled)
+	case g.mayBeRemovedByAnotherHistory(settled):
 	default:
 		g.remove()
 	}

@@ -102,6 +102,22 @@ func (g *group) mayBeObsolete() bool {
 	return g.hasPendingChallenge() || w.recordedIndex > g.configuration.index && g.host.now < w.recordedTime+recordedChangeTimeout
 }
 
+// mayBeRemovedByAnotherHistory reports whether a voter must keep its replica, although settled has a higher index and lacks it. Without
+// branches, only a leader can tell whether settled is of its own history. So the voter waits while it could still elect one, with the voters
+// that the topology has in the group and settled has not. If it only lags, the topology soon names none of them.
+//
+// A configuration that is only an index is the word of the node's own topology.
+func (g *group) mayBeRemovedByAnotherHistory(settled configuration) bool {
+	own := g.configuration
+	if len(settled.voters) == 0 || len(own.voters) < 2 || !own.hasVoter(g.replica) || g.host.haveLoggedBranches(own, settled) {
+		return false
+	}
+	possibleNodes, settledNodes := g.host.options.Topology.ListPossibleVoters(g.id), settled.listNodes()
+	return own.hasQuorum(func(id ID) bool {
+		return id == g.replica || slices.Contains(possibleNodes, id.Node()) && !slices.Contains(settledNodes, id.Node())
+	})
+}
+
 // admitSender reports whether the library should get the Raft message m. Such a message does not name its history, and a replica can be a
 // voter of two. It would pass each leader's term to the other, vote without what it has forgotten, and acknowledge committed entries
 // without comparing them. So it first compares configurations with a sender that is no member, or whose heartbeat contradicts its own.

@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterversion"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -111,5 +114,36 @@ func TestTopologyFromBeforeClusterVersion5ReplacesNoLaterOne(t *testing.T) {
 		if adopted := present.adopt(obsolete); adopted.Version != present.Version {
 			t.Errorf("branches %v: adopted version %d, expected %d", branches, adopted.Version, present.Version)
 		}
+	}
+}
+
+// Version 4 stores nothing that tells two histories apart.
+func TestLimitTopologiesAtClusterVersion4Mix(t *testing.T) {
+	newState := func(version uint64, placement ...uint32) State {
+		return State{&meridianv1.Topology{
+			Version: version, ActiveVersion: uint32(clusterversion.FirstRolling), Groups: []*meridianv1.GroupRecord{{Id: 1, Version: version, Placement: placement}},
+		}}
+	}
+	present, obsolete := newState(20, 4, 5, 6), newState(100, 1, 2, 7)
+	var violation error
+	if placement := present.adopt(obsolete.GetChanges(present.Version)).FindGroup(1).Placement; !slices.Equal(placement, present.FindGroup(1).Placement) {
+		violation = fmt.Errorf("the present topology has taken the obsolete placement %v", placement)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestWarningOfAnotherTopologyEndsWithItsNodes(t *testing.T) {
+	c := forkAfterAPowerLoss(t, 0)
+	c.startPresentVoters()
+	c.RunFor(10 * time.Second)
+	for id := uint32(1); id <= 3; id++ {
+		if status := c.getStatus(); !hasWarning(status, "have another history of the topology") {
+			t.Fatalf("warnings %q while node %d runs, expected one of the other topology", status.Warnings, id)
+		}
+		c.nodes[id].Kill()
+		c.RunFor(time.Second)
+	}
+	if status := c.getStatus(); hasWarning(status, "another history") {
+		t.Errorf("warnings %q, expected none of the other topology", status.Warnings)
 	}
 }
