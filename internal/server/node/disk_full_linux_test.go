@@ -146,3 +146,21 @@ func TestDiskWithoutAFreeByteDoesNotBlockTheRecoveryFromAPowerLoss(t *testing.T)
 	c.checkBalances()
 	c.check(c.CheckProcesses())
 }
+
+func TestStopWaitsForNoCheckpointOnAFullDisk(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	disk := c.moveToSmallDisk(c.Nodes()[2])
+	c.waitUntilHealthy()
+	c.logManyEntries()
+	disk.useAllSpace()
+	c.waitUntil(func(status *meridianv1.ClusterStatus) bool { return status.Nodes[2].Usage.GetDiskFull() })
+	c.check(disk.node.Stop())
+	output, err := os.ReadFile(disk.node.LogPath)
+	c.check(err)
+	if index := bytes.Index(output, []byte("the stop does not wait for the remaining checkpoints")); index >= 0 {
+		t.Errorf("the stop has waited for its deadline: %.100s", output[index:])
+	}
+}

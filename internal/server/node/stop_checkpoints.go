@@ -30,8 +30,15 @@ func (p *process) saveStopCheckpoints(deadline time.Time) {
 	if len(appliedIndexes) == 0 {
 		return
 	}
-	isUnsaved := func(group replica.GroupStatus) bool { return group.CheckpointIndex < appliedIndexes[group.Group] }
-	for slices.ContainsFunc(p.core.Host().Status().Groups, isUnsaved) {
+	isUnsaved := func(group replica.GroupStatus) bool {
+		return group.CheckpointIndex < appliedIndexes[group.Group] && group.State != replica.StateFailed
+	}
+	for status := p.core.Host().Status(); slices.ContainsFunc(status.Groups, isUnsaved); status = p.core.Host().Status() {
+		// A host that is short of space may not start the checkpoints, or their writes wait for space.
+		if status.DiskFull {
+			p.logger.Info("the stop skips the remaining checkpoints, because the disk is full")
+			return
+		}
 		if time.Now().After(deadline) {
 			p.logger.Info("the stop does not wait for the remaining checkpoints", "duration", time.Since(startTime))
 			return

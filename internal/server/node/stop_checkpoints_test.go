@@ -10,14 +10,19 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
 
-func TestStoppedNodeHasNoLongLogToReplay(t *testing.T) {
-	// A stop saves no checkpoint for fewer than 1,024 entries.
-	const entryCount, maxReplayedCount = 1500, 1300
-	c := startCluster(t, localcluster.Options{ShardCount: 1})
+// logManyEntries exceeds the 1,024 entries below which a stop saves no checkpoint.
+func (c *testCluster) logManyEntries() {
+	const entryCount = 1500
 	for range entryCount {
 		_, err := c.ledger.Call(c.ctx, client.NewTransaction(client.Party{Account: 1}, "reward").MintMoney(1, 1, 1).Request())
 		c.check(err)
 	}
+}
+
+func TestStoppedNodeHasNoLongLogToReplay(t *testing.T) {
+	const maxReplayedCount = 1300
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	c.logManyEntries()
 	stopped := c.Nodes()[2]
 	c.check(stopped.Stop())
 	c.check(stopped.Restart())
