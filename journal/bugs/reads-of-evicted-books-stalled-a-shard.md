@@ -19,3 +19,28 @@ The script now delays others by 0.04 s.
 **Cost.** The batch itself takes as long as before. While a queue exists, every read that needs a load waits for the next such task.
 
 **Tests.** `TestReadsOfEvictedBooksLeaveTheQueueToOthers` and `TestWaitingColdReadsEndWithTheLeadership` fail without the fix.
+
+## Reads that also name an account
+
+**Found by** an independent tester (a model), who saw delays of 0.2 to 0.6 s. On a starved machine it was far worse.
+
+**Cause.** Such a read is logged, so it passed the queue above. A leader admits calls by their size, and logged the whole batch before the first load.
+
+**Fix.** These reads get a window and a lane on their coordinator, like [the calls that load accounts](../design/cold-memory.md). Its sample includes the books that they load. It never exceeds 256 accounts, because reads of resident books
+would otherwise open it for a burst. The queue above would not do: the book is usually on another shard, which cannot postpone a message. No replicated rule changes.
+
+Three nodes with 128 MiB and two processors had 100 books of 6,000 orders, at a load average of 80 on their ten cores. The figure is another credential's slowest mint, in two to four batches:
+
+| Batch of 3,000 | One shard, before | After | Three shards, before | After |
+|---|---|---|---|---|
+| Reads of an account and a book | 6.9 to 8.2 s | 0.26 to 0.39 s | 2.6 to 4.5 s | 0.11 to 0.16 s |
+| Three such batches in a row | 9.9, 17.9 s | 0.14, 0.17 s | 11.0, 5.2 s | 0.13, 0.17 s |
+| Cancellations of an unknown order | 4.1, 6.2 s | **3.3 s** | 2.1, 3.2 s | **2.9 s** |
+
+**Cost.** A shard coordinates at most 256 such reads at a time, beyond four of each credential. Ten batches on books that need no load took 2.0 to 2.3 s instead of 1.0 to 1.3 s with one shard, and 1.8 to 2.4 s instead of 1.5 to 1.9 s with three.
+Reads of only a book or only accounts, and `list_orders`, are unaffected.
+
+**Still open: actions.** A rejected one loads its book too, and leaves it evictable. I counted those loads in the window of the actions without a session. The delays were 1.5 and 2.8 s, since other actions had opened that window, so I did not keep it.
+A fixed bound as for reads would also cap the orders of a hot book, and was not built. A coordinator cannot know whether another shard's book is resident.
+
+**Tests.** `TestLoggedReadsOfEvictedBooksLeaveTheLogToOthers` and `TestLoadsOfBooksNarrowTheWindowOfTheirReads` fail without the window. `TestKnownIssueActionsOnEvictedBooksHaveNoWindow` shows the rest.

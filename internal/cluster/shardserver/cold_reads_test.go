@@ -10,9 +10,18 @@ import (
 
 const coldBookCount, coldBookOrderCount, coldReadCount = 8, 1000, 400
 
-// startColdReads stores books that do not fit the memory together, and starts reads of them in turn, with credential 1.
+// startColdReads starts reads of evicted books in turn, with credential 1.
 func startColdReads(t *testing.T) (c *testCluster, reads []*testCall) {
-	c = newTestClusterWithShardCount(t, 1)
+	c = newClusterWithEvictedBooks(t)
+	for index := range uint32(coldReadCount) {
+		reads = append(reads, c.submitAs(1, routing.ClassInteractive, newDepthRead(1+index%coldBookCount)))
+	}
+	return c, reads
+}
+
+// newClusterWithEvictedBooks stores books that do not fit the memory together.
+func newClusterWithEvictedBooks(t *testing.T) *testCluster {
+	c := newTestClusterWithShardCount(t, 1)
 	bidder := c.newAccount(c.slotMap.Ranges[0].Slots)
 	mint := c.newMint(bidder, bidder)
 	mint.GetAction().GetTransaction().Operations[0].GetMintMoney().Amount = 1e12
@@ -29,10 +38,7 @@ func startColdReads(t *testing.T) (c *testCluster, reads []*testCall) {
 	s.options.MemoryLimitBytes, s.memoryLimitBytes = func() int64 { return 1 << 10 }, 1<<10
 	c.groups[1].RequestCheckpoint()
 	c.environment.RunFor(time.Second)
-	for index := range uint32(coldReadCount) {
-		reads = append(reads, c.submitAs(1, routing.ClassInteractive, newDepthRead(1+index%coldBookCount)))
-	}
-	return c, reads
+	return c
 }
 
 func newDepthRead(commodity uint32) *meridianv1.Request {

@@ -32,7 +32,12 @@ func (b *bookExecutor) decideLocally(f *fragment, creditLimit int64) (timestamp 
 	if refusal != nil {
 		return timestamp, refusal
 	}
-	return timestamp, b.executeOnBook(f, timestamp, creditLimit)
+	loadedBytes := b.market.CountLoadedBytes()
+	refusal = b.executeOnBook(f, timestamp, creditLimit)
+	if loadedBytes = b.market.CountLoadedBytes() - loadedBytes; c.Type == command.TypeRead {
+		b.economy.AddBookLoad(c, loadedBytes)
+	}
+	return timestamp, refusal
 }
 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
