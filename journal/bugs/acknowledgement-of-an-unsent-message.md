@@ -31,7 +31,7 @@ The new messages are later than the lost ones, so the first packet that reaches 
 | A running checksum of all messages | Was the plan. But messages hold error texts, which two builds may word differently, and a wrong verdict closes the channel for good |
 | The last timestamp (chosen) | Follows from the rules alone, and needs no common start at an upgrade |
 
-Lost messages without a timestamp, such as an abort, that are replaced only by others without one still pass. The lost entries stay lost: the cluster needs a restore, as before, but now says so.
+Lost messages without a timestamp, such as an abort, that are replaced only by others without one still pass: in `TestKnownIssueReplacedMessageWithoutATimestampIsUnnoticed` an abort is taken for a lost ping. The lost entries stay lost: the cluster needs a restore, as before, but now says so.
 
 **Cost.** 10 bytes a packet. `BenchmarkMessage` took a median of 222 ns a message with stamps and 191 ns without, in five runs on a busy machine, for both ends together.
 

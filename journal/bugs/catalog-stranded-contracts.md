@@ -14,7 +14,7 @@ ends it when the contents change or the item leaves. The ledger knows the steps 
 
 - **Forged steps.** A forged job mints only what the catalog allowed at its start. A forged package gains nothing: the instance could have left the goods in the escrow, which it must be allowed to draw on in both steps.
   An independent tester (a model) noted that a start is not charged for its outputs, so an instance can register more than its quota would have let it mint before a stricter catalog. Each delivery is still within its sender's scope and quota.
-  Charging the start too was rejected: it would count each job twice, and refuse the starts of a game whose service delivers the jobs.
+  Charging the start too was rejected: it would count each job twice, and refuse the starts of a game whose service delivers the jobs. `TestLimitJobStartsWithOutputsThatItsSenderCannotMint` shows it.
   A delivery's move must be its first operation, since an earlier one could fill the package, and the package must be one unit, since a merge into it changes no contents.
 - **Only the contract's shard knows a job's exemption**, so it checks the delivery's mints for the other shards. Shards switch versions at different times. With a rule by each shard's own entry, a new shard would have left that check to an old one, which does not make it.
   So the coordinator sets a flag in the command, and the others follow that.

@@ -14,4 +14,4 @@ Neither gives a wrong answer. With `--limit`, units from a stack that is not lis
 
 **Cost.** One more column, and the listed items' records stay in memory until the end.
 
-**Test.** `TestTracedQuantitiesAddUpToTheItem`, on real nodes.
+**Test.** `TestTracedQuantitiesAddUpToTheItem`, on real nodes. It fails with the fix reverted, and also if `TRACED` repeats the quantity of the stack.

@@ -10,3 +10,15 @@ An independent tester (a model) of upgrades, restarts and rotation created 10,70
 With the tester's script the restarted node was ready after 2 s.
 
 **Tests.** `TestNodeReceivesMissedCredentialsInPartsWhileTheyChange`, `TestFirstVersionWithLargeCredentialsIsLoggedInParts`.
+
+## Memory after a restore
+
+**Open.** A tester (a model) once saw 2 GiB on the restored nodes, under a limit of 512 MiB. One more run repeated it: all three peaked at 2.0 to 2.15 GiB, and had 710 to 860 MiB after 40 s. The original nodes had peaked at 570 MiB.
+
+Heap profiles of a joined node show two causes:
+
+- Each restoring replica opens the backup, whose JSON manifest has all credentials. Reading, decoding and digesting it allocated 1.9 GB.
+- The live heap stays at 540 MB: 225 MB for the 3.4 million ranges of the topology, as much for the first version in the node's identity, and 66 MB for the encoded checkpoint.
+
+No fix was attempted. The peak needs a manifest without the credentials, which is a new format, or a decoder and a digest that stream. Dropping the identity's copy would not lower it enough. The restore completes, and the memory limit is documented as a target.
+It has no test, since it shows only in the resident memory of a run that takes over a minute.

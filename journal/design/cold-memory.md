@@ -84,4 +84,4 @@ Simulated seeds ran in a build in which every page is large, two accounts are wi
 - A deposit still reads and rewrites the whole row.
 - The moves' live heap was 460 to 590 MB in seven profiles of one node, two thirds of it resident pages. The peaks between the profiles were not explained.
 - The history's memtables, the logs' caches and the connections' buffers are in no budget. With 12 shards they took about 150 MB, so a limit below 1 GiB does not hold under `peak`.
-- Restored nodes with 69 MB of credentials were not examined. By calculation, one decoded copy of their 3.4 million ranges takes 250 MB.
+- [Credentials](../bugs/large-credentials-in-one-frame.md#memory-after-a-restore) are in no budget either.

@@ -76,3 +76,16 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 - The check of a fetched run knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
 - A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. No query needs it meanwhile.
 - Requests that have executed twice stay so.
+
+## An index that 57a4dd7e had copied back without a checkpoint
+
+A tester (a model) once saw a node refuse new random request IDs after an upgrade without `--archive`. That repeats, but neither the upgrade nor the check causes it. 57a4dd7e forgets a copied index that no checkpoint lists, so its state needs the archive again.
+Three processes with 400 transactions copied their history back under 57a4dd7e, and were restarted one by one without the flag:
+
+| Restart | New random ID, and old history | After a start with the flag, and another without |
+|---|---|---|
+| After 2 s, with 57a4dd7e | Code 200, and no warning | Code 200 again |
+| After 2 s, with this release | Code 200, and the status names the remedy | Both succeed, with all records |
+| After 70 s, with this release | Both succeed | Both succeed |
+
+The refusal is required: without that index, a random ID cannot be told from a repeat. Nothing is lost, and this release copies the segments only after a checkpoint has the indexes. A node could index its local segments again instead of asking for the archive. That was not built.

@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // Shard 1 loses the entries that sent its first messages, as after the confirmation of an old disk. Shard 2 would take
@@ -75,4 +76,28 @@ func TestChannelClosesOnceItsPeerReplacesAMessage(t *testing.T) {
 		}
 		c.requireBalance(payee, 1)
 	}
+}
+
+// Shard 1 loses the entry that sent a ping, and gives its number to an abort. Neither has a timestamp.
+func TestKnownIssueReplacedMessageWithoutATimestampIsUnnoticed(t *testing.T) {
+	c := newTestCluster(t)
+	payer, payee, other := c.newAccount(1, 10), c.newAccount(2, 0), c.newAccount(3, 0)
+	forgetful, receiver, link := c.shards[1], c.shards[2], [2]command.ShardID{1, 2}
+	c.submit(c.newTransaction(payer, pay(payer, payee, 1), pay(payer, other, 1)))
+	c.deliverAmong(1, 2)
+	forgetful.saveCheckpoint()
+	forgetful.applyEntry(func() { forgetful.PingShard(2) })
+	c.deliver(1, 2)
+	forgetful.open(1)
+	clear(c.packets)
+	c.tick(1, 3000)
+	if fragmentCount := receiver.fragments.byID.Len(); fragmentCount != 1 || len(c.packets[link]) != 1 {
+		t.Fatalf("shard 2 has %d fragments and %d packets to receive, expected 1 of each", fragmentCount, len(c.packets[link]))
+	}
+	var err, violation error
+	receiver.applyEntry(func() { err = receiver.ApplyPacket(c.packets[link][0]) })
+	if err == nil && receiver.fragments.byID.Len() == 1 {
+		violation = errors.New("shard 2 has discarded the abort as a duplicate without an error, and keeps the fragment")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
