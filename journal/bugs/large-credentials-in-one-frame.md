@@ -13,7 +13,7 @@ With the tester's script the restarted node was ready after 2 s.
 
 ## Memory after a restore
 
-**Open.** A tester (a model) once saw 2 GiB on the restored nodes, under a limit of 512 MiB. One more run repeated it: all three peaked at 2.0 to 2.15 GiB, and had 710 to 860 MiB after 40 s. The original nodes had peaked at 570 MiB.
+**Open.** A tester (a model) once saw 2 GiB on the restored nodes, under a limit of 512 MiB. One more run repeated it: all three peaked at 2,000 to 2,150 MiB, and had 710 to 860 MiB after 40 s. The original nodes had peaked at 570 MiB.
 
 Heap profiles of a joined node show two causes:
 

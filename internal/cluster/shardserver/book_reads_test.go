@@ -37,7 +37,9 @@ func TestLoggedReadsOfEvictedBooksLeaveTheLogToOthers(t *testing.T) {
 	c := newClusterWithEvictedBooks(t)
 	// The reads of a book that does not exist load nothing, and so open the window.
 	for _, firstCommodity := range []uint32{1, coldBookCount + 1, 1} {
-		reads, precedingCount := c.runBookBurst(func(index uint32) *meridianv1.Request { return c.newLoggedBookRead(firstCommodity + index%coldBookCount) })
+		reads, precedingCount := c.runBookBurst(func(index uint32) *meridianv1.Request {
+			return c.newLoggedBookRead(firstCommodity + index%coldBookCount)
+		})
 		for _, read := range reads {
 			if result := read.response.GetRead(); len(result.GetAccounts()) != 1 || (len(result.GetBook().GetBids()) == 1) != (firstCommodity == 1) {
 				t.Fatalf("status %d and response %v, expected the account and the book", read.status, &read.response)
