@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/tickets"
 )
 
 // expectCheckRefusal requires that the check refuses a plan of step and reversals, with expected in its error.
@@ -157,7 +158,7 @@ func checkAcceptedLaterTicketKeepsItsCraft(c *testCase) {
 	c.craftShip(oreID, c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
 	accepted, err := newTrace(c.operator, c.Name(), c.selection)
 	c.requireNoError(err)
-	accepted.hasEarlierTickets = true
+	accepted.earlierTickets = map[tickets.ID]earlierTicket{}
 	c.requireNoError((&applier{trace: accepted}).registerSelection(c.Context()))
 	c.applyCompletely()
 	c.expectUnits(c.first, c.ship, 0)

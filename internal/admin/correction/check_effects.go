@@ -126,7 +126,7 @@ func (c *planChecker) trackUpgrades(record *meridianv1.TransactionRecord, isSele
 			hasCost = hasCost || change.Sign() < 0
 		}
 		for _, itemID := range upgradedIDs {
-			if hasCost && findContractRoles(record).escrow == 0 {
+			if hasCost && findContractRoles(record, 0).escrow == 0 {
 				c.upgrades[itemID] = record.TransactionId
 			}
 		}

@@ -43,6 +43,8 @@ func TestCorrections(t *testing.T) {
 		"an item chargeback skips a courier's package":            checkChargebackSkipsPackage,
 		"an open exchange is deferred, and then is a sale":        checkExchangeIsASale,
 		"an exchange of a reward for stacks is a sale":            checkRequestedStackIsASale,
+		"an exchange with a tax is a sale":                        checkTaxedExchangeIsASale,
+		"a start after the ticket's last apply is refused":        checkLaterStartIsRefused,
 		"an exchange without a unit price is deferred":            checkBundleIsDeferred,
 		"a job is deferred until its delivery":                    checkJobIsDeferred,
 		"an end that excludes no corrected mint can be added":     checkEndCanBeAdded,

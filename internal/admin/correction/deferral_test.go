@@ -105,6 +105,24 @@ func checkRequestedStackIsASale(c *testCase) {
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
+// The acceptor or the issuer pays the tax, and either of them is the seller. The last tax exceeds the price, so it may be another deal.
+func checkTaxedExchangeIsASale(c *testCase) {
+	acceptor := client.Party{Account: c.second}
+	for _, taxpayer := range []uint64{c.second, c.first} {
+		offer := c.offerStacks(contract.Exchange{Currency: 1, Price: 1100, Reward: 100}, c.mintFaultyOre(c.first, 10))
+		acceptance, err := contract.NewExchangeAcceptance(acceptor, offer)
+		c.commitStep(acceptance.Pay(taxpayer, c.third, 1, 50), err)
+		request := c.offerStacks(contract.Exchange{Currency: 1, Reward: 500, Requested: []client.Stack{{Type: c.ore, Quantity: 4}}})
+		acceptance, err = contract.NewExchangeAcceptance(acceptor, request, c.findItem(c.second, c.mintFaultyOre(c.second, 10)))
+		c.commitStep(acceptance.Pay(taxpayer, c.third, 1, 25), err)
+		c.applyCompletely()
+		c.expectState("0/10000 0/10000 0/10000")
+	}
+	acceptance, err := contract.NewExchangeAcceptance(acceptor, c.offerStacks(contract.Exchange{Currency: 1, Price: 100}, c.mintFaultyOre(c.first, 10)))
+	c.commitStep(acceptance.Pay(c.second, c.third, 1, 300), err)
+	c.expectDeferrals(1, "no unit price")
+}
+
 func checkBundleIsDeferred(c *testCase) {
 	faulty := c.mintFaultyOre(c.first, 10)
 	open := c.offerStacks(contract.Exchange{Currency: 1, Price: 1000}, faulty, c.mintStack(c.first, c.ship, 1, 0))

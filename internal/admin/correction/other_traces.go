@@ -47,13 +47,42 @@ func (t *trace) newAuxiliaryTrace(stored metadata) *trace {
 	return created
 }
 
-// loadEarlierTickets adds a trace for each ticket that was last applied before the start of the selection, since it may have left
-// faulty units. Such a ticket has claimed no mint after its last registration. Without a claim that older units could share, it does nothing.
+// loadEarlierTickets checks the selection against the ticket's registrations from before its start, which the feed lacks. It also adds a trace for
+// each other ticket that was last applied before then, since that may have left faulty units. Such a ticket has claimed no mint after its
+// last registration. Those traces are needed only once there is a claim that older units could share.
 func (t *trace) loadEarlierTickets(ctx context.Context) error {
+	if t.earlierTickets == nil {
+		if err := t.readEarlierTickets(ctx); err != nil {
+			return err
+		}
+	}
+	if own, isApplied := t.earlierTickets[t.ticket]; isApplied {
+		if err := t.checkSelection(own.metadata); err != nil {
+			return err
+		}
+	}
 	canShareUnits := func(claimed conversion) bool { return claimed.hasInputs }
-	if t.hasEarlierTickets || len(t.remainders) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.conversions)), canShareUnits) {
+	if len(t.earlierTraces) > 0 || len(t.remainders) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.conversions)), canShareUnits) {
 		return nil
 	}
+	for ticket, earlier := range t.earlierTickets {
+		if ticket != t.ticket {
+			earlier.Selection.EndTimestamp = min(earlier.Selection.getEndTimestamp(), earlier.timestamp+1)
+			t.earlierTraces[ticket] = t.newAuxiliaryTrace(earlier.metadata)
+			t.otherTraces[ticket] = cmp.Or(t.otherTraces[ticket], t.earlierTraces[ticket])
+		}
+	}
+	return nil
+}
+
+// earlierTicket is the last registration of a ticket before the start of the selection.
+type earlierTicket struct {
+	metadata
+	timestamp int64
+}
+
+func (t *trace) readEarlierTickets(ctx context.Context) error {
+	found := map[tickets.ID]earlierTicket{}
 	for before := (&meridianv1.Position{Timestamp: t.selection.StartTimestamp}); before != nil; {
 		listing := &meridianv1.ListHistory{Account: command.ReservedAccount, Kind: kindRegistration, Before: before}
 		response, err := t.ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: listing}})
@@ -62,15 +91,13 @@ func (t *trace) loadEarlierTickets(ctx context.Context) error {
 		}
 		// The newest registration of each ticket comes first.
 		for _, record := range response.History.GetRecords() {
-			if stored, isValid := parseMetadata(record, kindRegistration); isValid && stored.Ticket != t.ticket && t.earlierTraces[stored.Ticket] == nil {
-				stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), record.Timestamp+1)
-				t.earlierTraces[stored.Ticket] = t.newAuxiliaryTrace(stored)
-				t.otherTraces[stored.Ticket] = cmp.Or(t.otherTraces[stored.Ticket], t.earlierTraces[stored.Ticket])
+			if stored, isValid := parseMetadata(record, kindRegistration); isValid && found[stored.Ticket].timestamp == 0 {
+				found[stored.Ticket] = earlierTicket{stored, record.Timestamp}
 			}
 		}
 		before = response.History.GetNext()
 	}
-	t.hasEarlierTickets = true
+	t.earlierTickets = found
 	return nil
 }
 

@@ -138,3 +138,24 @@ func checkEndCanBeAdded(c *testCase) {
 		c.Fatalf("error %v, expected the refusal of an end that excludes a corrected mint", err)
 	}
 }
+
+func checkLaterStartIsRefused(c *testCase) {
+	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
+	c.applyCompletely()
+	later := c.selection
+	later.StartTimestamp = c.mintFunds(1, c.third+1)
+	c.call(c.newSale(c.mintFaultyOre(c.first, 10), 300).Request())
+	_, planError := CreatePlan(c.Context(), c.operator, c.Name(), later, func(int64) {})
+	// An earlier release has written such a plan.
+	plan := c.createOwnPlan()
+	plan.Selection = later
+	_, applyError := Apply(c.Context(), c.operator, plan, func(int64) {})
+	for _, err := range []error{planError, applyError} {
+		if !strings.Contains(fmt.Sprint(err), "or wider ones") {
+			c.Fatalf("error %v, expected the refusal of the later start", err)
+		}
+	}
+	c.expectState("0/10300 10/9700 0/10000")
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}

@@ -96,9 +96,10 @@ func isShipment(effect *meridianv1.Effect) bool {
 	return effect.Type == itemSent || effect.Type == itemSplit && effect.Counterparty != effect.Account
 }
 
-func readTerms(record *meridianv1.TransactionRecord) *transactionTerms {
+// readTerms passes storedIssuer to findContractRoles.
+func readTerms(record *meridianv1.TransactionRecord, storedIssuer uint64) *transactionTerms {
 	x := &transactionTerms{
-		contractRoles: findContractRoles(record), record: record, isMinted: findMintedStacks(record),
+		contractRoles: findContractRoles(record, storedIssuer), record: record, isMinted: findMintedStacks(record),
 		recipients: map[uint64]uint64{}, hasTerm: map[partyTerm]bool{}, isRecipient: map[uint64]bool{},
 	}
 	x.shipments = listShipments(record, x.isMinted)

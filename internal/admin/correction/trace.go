@@ -146,8 +146,9 @@ type trace struct {
 	ownPositions       []position
 	// earlierTraces has a trace of each other ticket's mints up to its last registration before the start of selection.
 	earlierTraces map[tickets.ID]*trace
-	// hasEarlierTickets is true once otherTraces also has the tickets that were last applied before the start of selection.
-	isAuxiliary, hasEarlierTickets bool
+	// earlierTickets is nil until those registrations have been read.
+	earlierTickets map[tickets.ID]earlierTicket
+	isAuxiliary    bool
 	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.
 	hasMintAfterEnd bool
 

@@ -2,6 +2,7 @@ package correction
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -82,8 +83,34 @@ type contractRoles struct {
 	escrow, issuer uint64
 }
 
-// findContractRoles returns the zero value unless record is such a step.
-func findContractRoles(record *meridianv1.TransactionRecord) (roles contractRoles) {
+// isContractBurn reports whether effect may end the contract of which record is a step.
+func isContractBurn(record *meridianv1.TransactionRecord, effect *meridianv1.Effect) bool {
+	return effect.Account != record.Actor && effect.Type == itemBurned && effect.Quantity == 1
+}
+
+// readStoredIssuer returns the issuer in the terms of the exchange that record accepts, or 0. It reads them only if record
+// has payments that leave the issuer in doubt, such as a tax.
+func (t *trace) readStoredIssuer(ctx context.Context, record *meridianv1.TransactionRecord) (uint64, error) {
+	if record.Kind != kindExchangeAcceptance || !hasEffect(record, moneySent) {
+		return 0, nil
+	}
+	index := slices.IndexFunc(record.Effects, func(effect *meridianv1.Effect) bool { return isContractBurn(record, effect) })
+	if roles := findContractRoles(record, 0); index < 0 || roles.issuer != roles.escrow {
+		return 0, nil
+	}
+	found, err := t.readAttributeChanges(ctx, record.Effects[index].ItemId)
+	var stored struct {
+		Kind  string
+		Terms struct{ Issuer uint64 }
+	}
+	if len(found) == 0 || json.Unmarshal([]byte(found[0].attributes), &stored) != nil || stored.Kind != "exchange" {
+		return 0, err
+	}
+	return stored.Terms.Issuer, err
+}
+
+// findContractRoles returns the zero value unless record is such a step. storedIssuer is the result of readStoredIssuer, or 0.
+func findContractRoles(record *meridianv1.TransactionRecord, storedIssuer uint64) (roles contractRoles) {
 	if record.Kind != kindExchangeAcceptance && record.Kind != kindCourierAcceptance && record.Kind != kindCourierDelivery {
 		return roles
 	}
@@ -95,21 +122,21 @@ func findContractRoles(record *meridianv1.TransactionRecord) (roles contractRole
 		case isActor:
 		case record.Kind == kindCourierAcceptance && effect.Type == itemSent:
 			roles.escrow = effect.Account
-		case record.Kind != kindCourierAcceptance && effect.Type == itemBurned && effect.Quantity == 1:
+		case record.Kind != kindCourierAcceptance && isContractBurn(record, effect):
 			roles.contractBurn, roles.escrow = effect, effect.Account
 		}
 	}
-	// In these steps the escrow gets no item, and nobody else but the actor pays.
+	// In these steps the escrow gets no item, and nobody else but the actor and the issuer pays.
 	if slices.ContainsFunc(record.Effects, func(effect *meridianv1.Effect) bool {
 		isPayment := effect.Type == moneySent || effect.Type == moneyBurned
-		return isShipment(effect) && effect.Counterparty == roles.escrow || isPayment && effect.Account != record.Actor && effect.Account != roles.escrow
+		return isShipment(effect) && effect.Counterparty == roles.escrow || isPayment && !slices.Contains([]uint64{record.Actor, roles.escrow, storedIssuer}, effect.Account)
 	}) {
 		return contractRoles{}
 	}
 	if record.Kind != kindExchangeAcceptance {
 		roles.issuer = 0
-	} else if len(counterparties) != 1 {
-		roles.issuer = roles.escrow
+	} else if storedIssuer != 0 || len(counterparties) != 1 {
+		roles.issuer = cmp.Or(storedIssuer, roles.escrow)
 	}
 	return roles
 }

@@ -34,7 +34,11 @@ func (e *stackEdit) isSelectedMint(effect *meridianv1.Effect) bool {
 
 // applyTransaction applies a transaction of the game that has a faulty mint or changes a faulty stack.
 func (t *trace) applyTransaction(ctx context.Context, edit *stackEdit) error {
-	edit.terms = readTerms(edit.record)
+	storedIssuer, err := t.readStoredIssuer(ctx, edit.record)
+	if err != nil {
+		return err
+	}
+	edit.terms = readTerms(edit.record, storedIssuer)
 	edit.isPlainMint, edit.createdContractID = edit.terms.isPlainMint(&t.selection), findFreeContract(edit.record)
 	if err := edit.findCraft(ctx); err != nil {
 		return err
