@@ -96,6 +96,8 @@ func TestCorrections(t *testing.T) {
 		"a legacy burn is retained":                               checkLegacyBurnIsRetained,
 		"a legacy shared craft is retained":                       checkLegacySharedCraftIsRetained,
 		"a repeated ticket keeps a craft deferred":                checkRepeatedTicketKeepsCraftDeferred,
+		"a repeated registration is not traced again":             checkRepeatedRegistrationKeepsItsTrace,
+		"a plan without steps reserves no units":                  checkEmptyPlanReservesNothing,
 		"shared loot is burned":                                   checkSharedLootIsBurned,
 		"a repeated ticket undoes no correction":                  checkRepeatedTicketUndoesNoCorrection,
 		"the check refuses each wrong plan":                       checkWrongPlansAreRefused,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -28,8 +29,12 @@ func (t *trace) recordTicket(stored metadata, recordPosition position, isRegistr
 			t.ownPositions = append(t.ownPositions, recordPosition)
 		}
 	case isRegistration || len(t.otherRegistrations[stored.Ticket]) == 0:
-		t.otherRegistrations[stored.Ticket] = append(t.otherRegistrations[stored.Ticket], registration{recordPosition, stored.Selection})
-		t.otherTraces[stored.Ticket] = t.newAuxiliaryTrace(stored)
+		earlier := t.otherRegistrations[stored.Ticket]
+		// A new trace reads the feed from its start again, and other registrations would win against this ticket's meanwhile.
+		if len(earlier) == 0 || !reflect.DeepEqual(earlier[len(earlier)-1].selection, stored.Selection) {
+			t.otherTraces[stored.Ticket] = t.newAuxiliaryTrace(stored)
+		}
+		t.otherRegistrations[stored.Ticket] = append(earlier, registration{recordPosition, stored.Selection})
 	}
 }
 

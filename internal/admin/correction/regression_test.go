@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/tickets"
 )
 
 // applyCompletely applies a new plan, and requires that nothing is due afterwards.
@@ -157,5 +158,35 @@ func checkLaterStartIsRefused(c *testCase) {
 	}
 	c.expectState("0/10300 10/9700 0/10000")
 	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// A new trace would read the whole feed between the read of the registration count and its increment, which others then win.
+func checkRepeatedRegistrationKeepsItsTrace(c *testCase) {
+	other, otherTicket := c.selection, c.Name()+"-other"
+	other.Reasons = []uint32{c.selection.Reasons[0] + 1}
+	own, err := newTrace(c.operator, c.Name(), c.selection)
+	c.requireNoError(err)
+	registerOther := func() *trace {
+		c.registerTicket(otherTicket, other)
+		c.requireNoError(own.catchUp(c.Context(), func(int64) {}))
+		return own.otherTraces[tickets.Fold(otherTicket)]
+	}
+	first, repeated := registerOther(), registerOther()
+	other.Reasons = append(other.Reasons, other.Reasons[0]+1)
+	if widened := registerOther(); first == nil || repeated != first || widened == first {
+		c.Fatalf("the traces of the first, the repeated and the wider registration are %p, %p and %p, expected a new one only for the last", first, repeated, widened)
+	}
+}
+
+func checkEmptyPlanReservesNothing(c *testCase) {
+	c.applyCompletely()
+	itemID, other := c.mintSharedStack()
+	c.call(newTransaction(c.first, "gift").SplitItem(c.first, itemID, 50, client.Destination{Account: c.second}).Request())
+	otherPlan := c.createPlan(c.Name()+"-other", other)
+	c.registerTicket(otherPlan.Ticket, other)
+	c.expectRefusal(c.Name(), c.selection)
+	other.Reasons = slices.Concat(other.Reasons, c.selection.Reasons)
+	c.applyPlan(c.createPlan(otherPlan.Ticket, other))
 	c.expectState("0/10000 0/10000 0/10000")
 }
