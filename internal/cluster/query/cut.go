@@ -48,11 +48,12 @@ func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	var snapshots []*shardReply
 	err := repeatAfterMerges(func() (err error) {
 		builder.cut = Cut{Tally: tally.New()}
+		mergeCount := s.countKnownMerges()
 		snapshots, err = s.queryEachShardOnce(ctx, s.getScanConcurrency(len(s.listShardSlots())), s.tallyCheckpoint, builder.addSnapshot)
 		if err != nil {
 			return err
 		}
-		return s.verifyUnmerged(ctx, snapshots)
+		return s.verifyUnmerged(ctx, snapshots, mergeCount)
 	})
 	if err != nil {
 		return Cut{}, err
@@ -76,7 +77,8 @@ func (s *Service) tallyCheckpoint(ctx context.Context, slot command.Slot) (*shar
 
 // verifyUnmerged returns errShardsMerged if a shard, or one that was split from it, has merged since its snapshot. Later splits may
 // have restored the slots, but supply counters have then moved. See journal/bugs/audit-across-a-merge-and-a-split.md.
-func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply) error {
+// mergeCount is the result of countKnownMerges before the snapshots.
+func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply, mergeCount int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(s.concurrency)
 	for _, snapshot := range snapshots {
@@ -87,7 +89,7 @@ func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply) e
 				if err != nil {
 					return err
 				}
-				if mayHaveMerged(snapshot.next, present.next, slot == snapshot.slots.First) {
+				if s.mayHaveMerged(snapshot.next, present.next, slot == snapshot.slots.First, mergeCount) {
 					return errShardsMerged
 				}
 				slot = present.slots.Last + 1
@@ -99,10 +101,11 @@ func (s *Service) verifyUnmerged(ctx context.Context, snapshots []*shardReply) e
 }
 
 // mayHaveMerged compares the results of identifyShard for a snapshot and for a present shard in its slots.
-func mayHaveMerged(snapshot, present *history.Position, hasFirstSlot bool) bool {
+func (s *Service) mayHaveMerged(snapshot, present *history.Position, hasFirstSlot bool, mergeCount int64) bool {
 	switch {
 	case snapshot == nil || present == nil:
-		return false
+		// The leader is of an earlier release. The node has just reached the present shard, so its slot map has each merge of these slots.
+		return s.countKnownMerges() > mergeCount
 	case hasFirstSlot:
 		// The shard of a first slot keeps its ID at a split, and gets a new one at a merge.
 		return present.TransactionID != snapshot.TransactionID
@@ -111,10 +114,18 @@ func mayHaveMerged(snapshot, present *history.Position, hasFirstSlot bool) bool 
 	}
 }
 
-// identifyShard returns a shardReply.next, which earlier releases omit and ignore. It has the shard's ID, and a number that
-// rises with each merge in the shard's slot map: a split adds a version and a range, and a merge adds a version and removes a range.
+// countMerges returns a number that rises with each merge in a slot map: a split adds a version and a range, and a merge adds a version and removes a range.
+func countMerges(version uint64, rangeCount int) int64 { return int64(version) - int64(rangeCount) }
+
+// countKnownMerges is countMerges for the node's slot map.
+func (s *Service) countKnownMerges() int64 {
+	slotMap := s.cluster.GetSlotMap()
+	return countMerges(slotMap.Version, len(slotMap.Ranges))
+}
+
+// identifyShard returns a shardReply.next, which earlier releases omit and ignore. It has the shard's ID, and countMerges for its slot map.
 func (s *Source) identifyShard() *history.Position {
-	return &history.Position{TransactionID: uint64(s.Shard), Timestamp: int64(s.SlotMapVersion) - int64(s.SlotMapRangeCount)}
+	return &history.Position{TransactionID: uint64(s.Shard), Timestamp: countMerges(s.SlotMapVersion, s.SlotMapRangeCount)}
 }
 
 // addSnapshot takes the tally out of reply.

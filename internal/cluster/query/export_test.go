@@ -9,3 +9,13 @@ func LimitScan(payload []byte, limitBytes int) []byte {
 	request.limit = limitBytes
 	return request.encode()
 }
+
+// OmitShardIdentity returns the shardReply in payload as release 57a4dd7e encodes it for a tally or a clock.
+func OmitShardIdentity(payload []byte) []byte {
+	reply, err := decodeShardReply(payload)
+	if err != nil {
+		return payload
+	}
+	reply.next = nil
+	return reply.encode()
+}

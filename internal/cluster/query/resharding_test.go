@@ -265,6 +265,55 @@ func TestAuditCountsEachShardsSupplyOnce(t *testing.T) {
 	}
 }
 
+// legacyCluster has leaders that do not identify their shards. Like a router, it learns a slot map when it routes a call by that.
+type legacyCluster struct {
+	*interceptedCluster
+	slotMap *command.SlotMap
+}
+
+func (c *legacyCluster) GetSlotMap() *command.SlotMap { return c.slotMap }
+
+func (c *legacyCluster) Submit(calls []routing.Call) {
+	for _, call := range calls {
+		call.Sink = legacySink{call.Sink}
+		c.interceptedCluster.Submit([]routing.Call{call})
+	}
+}
+
+type legacySink struct{ routing.Sink }
+
+func (s legacySink) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	s.Sink.DeliverReply(token, status, query.OmitShardIdentity(payload))
+}
+
+func TestAuditOfLegacyLeadersIsRepeatedOnlyAfterAMerge(t *testing.T) {
+	const middle = command.SlotCount / 2
+	for name, test := range map[string]struct {
+		boundaries      []command.Slot
+		checkpointCount int
+	}{"split": {[]command.Slot{middle / 2}, 2}, "merge and split": {[]command.Slot{middle, middle}, 4}, "split, merge and split": {[]command.Slot{middle / 2, middle, middle}, 5}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, checkpointCount := &legacyCluster{startSettledCluster(t, 2, 100), command.NewSlotMap(2)}, 0
+			expected, expectedError := readTally(t.Context(), cluster.Queries)
+			cluster.beforeQuery = func(c *command.Command) {
+				if c.Barrier == command.BarrierCheckpoint {
+					checkpointCount++
+				}
+				if len(cluster.queries) == 1 {
+					for _, slot := range test.boundaries {
+						cluster.toggleBoundary(slot)
+					}
+					cluster.slotMap = &command.SlotMap{Version: cluster.slotMap.Version + uint64(len(test.boundaries)), Ranges: cluster.ListShards()}
+				}
+			}
+			actual, err := readTally(t.Context(), query.NewSequentialService(cluster, cluster.GetRuntime(), monotonic.Sleep))
+			if err = errors.Join(err, expectedError); err != nil || !reflect.DeepEqual(actual, expected) || checkpointCount != test.checkpointCount {
+				t.Errorf("the audit took %d checkpoints (error %v), expected %d and the tally without resharding", checkpointCount, err, test.checkpointCount)
+			}
+		})
+	}
+}
+
 func TestAuditIsNotRepeatedAfterASplit(t *testing.T) {
 	cluster, checkpointCount := startSettledCluster(t, 2, 100), 0
 	cluster.expectSameResult(t, ledgerReader{"audit", readTally}, func(c *command.Command) {
