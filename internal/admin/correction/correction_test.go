@@ -98,6 +98,7 @@ func TestCorrections(t *testing.T) {
 		"a repeated ticket keeps a craft deferred":                checkRepeatedTicketKeepsCraftDeferred,
 		"a repeated registration is not traced again":             checkRepeatedRegistrationKeepsItsTrace,
 		"a plan without steps reserves no units":                  checkEmptyPlanReservesNothing,
+		"a hashed item list can be extended":                      checkHashedItemListCanBeExtended,
 		"shared loot is burned":                                   checkSharedLootIsBurned,
 		"a repeated ticket undoes no correction":                  checkRepeatedTicketUndoesNoCorrection,
 		"the check refuses each wrong plan":                       checkWrongPlansAreRefused,

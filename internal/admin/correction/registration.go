@@ -58,8 +58,16 @@ func (t *trace) checkSelection(stored metadata) error {
 		// The stored selection has had no mint after this one's end so far, so its own end is irrelevant.
 		stored.Selection.EndTimestamp = min(stored.Selection.getEndTimestamp(), t.selection.getEndTimestamp())
 	}
+	var hashAdvice string
+	if stored.Ticket == t.ticket && stored.Selection.HasItemHash && len(stored.Selection.ItemIDs) == 1 {
+		hashAdvice = ", with any further values of --item after the earlier ones"
+		if hash := stored.Selection.ItemIDs[0]; t.isIncludedItemHash[hash] || t.selection.hasItemPrefix(hash) {
+			// Any one of the items stands for that list.
+			t.isIncludedItemHash[hash], stored.Selection.ItemIDs, stored.Selection.HasItemHash = true, t.selection.ItemIDs[:1], false
+		}
+	}
 	if stored.Ticket == t.ticket && !t.selection.includes(&stored.Selection) {
-		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones", t.ticket, selection)
+		return fmt.Errorf("ticket %q was applied with the selection %s: give the same flags, or wider ones%s", t.ticket, selection, hashAdvice)
 	} else if stored.Ticket != t.ticket && t.selection.mayOverlap(&stored.Selection) {
 		return fmt.Errorf("ticket %q was applied with the selection %s, which may have the same mints: use that ticket, or flags that exclude them, such as an --until at its start", stored.Ticket, selection)
 	}

@@ -190,3 +190,21 @@ func checkEmptyPlanReservesNothing(c *testCase) {
 	c.applyPlan(c.createPlan(otherPlan.Ticket, other))
 	c.expectState("0/10000 0/10000 0/10000")
 }
+
+func checkHashedItemListCanBeExtended(c *testCase) {
+	const itemCount = maxStoredItemCount + 6
+	loot := client.NewLoot(client.Party{Account: c.first}, slices.Repeat([]client.Stack{{Type: c.ore, Quantity: 1}}, itemCount)...).SetReason(c.selection.Reasons[0])
+	var itemIDs []ID
+	for _, itemID := range slices.Backward(c.call(loot.Request()).Action.CreatedItemIds) {
+		itemIDs = append(itemIDs, ID(itemID))
+	}
+	for _, listedCount := range []int{maxStoredItemCount + 1, maxStoredItemCount + 2, maxStoredItemCount + 5} {
+		c.selection.ItemIDs = itemIDs[:listedCount]
+		c.applyCompletely()
+		c.expectUnits(c.first, c.ore, int64(itemCount-listedCount))
+	}
+	c.selection.ItemIDs = itemIDs[1:]
+	if _, err := CreatePlan(c.Context(), c.operator, c.Name(), c.selection, func(int64) {}); !strings.Contains(fmt.Sprint(err), "after the earlier ones") {
+		c.Fatalf("error %v, expected the refusal of a list without the first item", err)
+	}
+}

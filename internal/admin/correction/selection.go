@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -123,9 +124,30 @@ type storedSelection struct {
 func (s *Selection) makeStoredSelection() storedSelection {
 	stored := storedSelection{Selection: *s}
 	if len(s.ItemIDs) > maxStoredItemCount {
-		stored.ItemIDs, stored.HasItemHash = []ID{ID(xxh3.HashString(fmt.Sprint(slices.Sorted(slices.Values(s.ItemIDs)))))}, true
+		stored.ItemIDs, stored.HasItemHash = []ID{hashItemList(formatItemList(s.ItemIDs))}, true
 	}
 	return stored
+}
+
+// formatItemList returns itemIDs in ascending order, with a space before and after each.
+func formatItemList(itemIDs []ID) string {
+	return " " + strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(itemIDs))), "[]") + " "
+}
+
+func hashItemList(formatted string) ID {
+	return ID(xxh3.HashString("[" + strings.TrimSpace(formatted) + "]"))
+}
+
+// hasItemPrefix reports whether hash is that of ItemIDs, or of its first elements.
+func (s *Selection) hasItemPrefix(hash ID) bool {
+	formatted := formatItemList(s.ItemIDs)
+	for count := len(s.ItemIDs); count > maxStoredItemCount; count-- {
+		if hashItemList(formatted) == hash {
+			return true
+		}
+		formatted = strings.Replace(formatted, fmt.Sprintf(" %d ", s.ItemIDs[count-1]), " ", 1)
+	}
+	return false
 }
 
 func (s *Selection) getEndTimestamp() int64 { return cmp.Or(s.EndTimestamp, math.MaxInt64) }

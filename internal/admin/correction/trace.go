@@ -149,6 +149,8 @@ type trace struct {
 	// earlierTickets is nil until those registrations have been read.
 	earlierTickets map[tickets.ID]earlierTicket
 	isAuxiliary    bool
+	// isIncludedItemHash has the stored hashes of the ticket's item lists with which that of selection starts.
+	isIncludedItemHash map[ID]bool
 	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.
 	hasMintAfterEnd bool
 
@@ -169,7 +171,7 @@ func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
 		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{}, otherRegistrations: map[tickets.ID][]registration{},
 		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
-		earlierTraces: map[tickets.ID]*trace{}, legacyPlanTimestamps: map[int64]bool{},
+		earlierTraces: map[tickets.ID]*trace{}, legacyPlanTimestamps: map[int64]bool{}, isIncludedItemHash: map[ID]bool{},
 	}
 }
 
