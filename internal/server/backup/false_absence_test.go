@@ -16,6 +16,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // A store may report an object as absent that it has. The tests of this file require that no such answer loses data.
@@ -48,10 +49,19 @@ func hideObjects(prefixes ...string) storeFault {
 
 func (s *simulation) assertObjectsExist(names ...string) {
 	s.Helper()
-	existing := s.listNames("")
-	if lost := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(existing, name) }); len(lost) > 0 || len(names) == 0 {
-		s.Fatalf("of %d objects, %v were deleted", len(names), lost)
+	s.requireNoError(s.findDeletedObjects(names))
+}
+
+// findDeletedObjects returns an error that lists those of names that the store lacks, or nil.
+func (s *simulation) findDeletedObjects(names []string) error {
+	if s.Helper(); len(names) == 0 {
+		s.Fatal("names is empty")
 	}
+	existing := s.listNames("")
+	if lost := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(existing, name) }); len(lost) > 0 {
+		return fmt.Errorf("of %d objects, %v were deleted", len(names), lost)
+	}
+	return nil
 }
 
 func (s *simulation) assertRestorable(untilTimes ...int64) {
@@ -121,15 +131,74 @@ func TestEmptyListingReleasesNoHeldPart(t *testing.T) {
 	})
 }
 
+// omitObjects removes the objects whose names contain infix from each listing of directory for which isFalse returns true.
+func omitObjects(directory, infix string, isFalse func() bool) storeFault {
+	return func(called operation, name string) error {
+		if called != operationList || name != directory+"/" || !isFalse() {
+			return nil
+		}
+		return listingFault(func(objects []archive.Object) []archive.Object {
+			return slices.DeleteFunc(objects, func(object archive.Object) bool { return strings.Contains(object.Name, infix) })
+		})
+	}
+}
+
+// findLostHeldParts lets a held base expire while the store has fault.
+func (s *simulation) findLostHeldParts(fault storeFault) error {
+	s.options.BaseInterval, s.options.Retention = settleTime, settleTime
+	running := s.runCommand(settleTime / 2)
+	heldNames := s.holdHistory()
+	running.store.setFault(fault)
+	time.Sleep(2 * time.Minute)
+	s.requireNoError(running.stop())
+	return s.findDeletedObjects(heldNames)
+}
+
+func TestOneListingWithoutAHoldReleasesNoPart(t *testing.T) {
+	runHistorySimulation(t, func(s *simulation) {
+		var isAfterDeletion atomic.Bool
+		recordDeletion := func(called operation, name string) error {
+			if called == operationDelete && isManifestName(name) {
+				isAfterDeletion.Store(true)
+			}
+			return nil
+		}
+		s.requireNoError(s.findLostHeldParts(combineFaults(recordDeletion, omitObjects(baseDirectory, holdInfix, func() bool { return isAfterDeletion.Swap(false) }))))
+	})
+}
+
+// The store answers as if the operator had deleted the hold.
+func TestKnownIssueHoldThatNoListingHasIsReleased(t *testing.T) {
+	runHistorySimulation(t, func(s *simulation) {
+		knownissue.ExpectFailure(s, s.findLostHeldParts(omitObjects(baseDirectory, holdInfix, func() bool { return true })))
+	})
+}
+
+// The store answers as if the first command had been killed before it wrote the manifest.
+func TestKnownIssueHiddenUnrecordedBaseIsDeletedInAFullLocation(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		expected := s.killCommandAfterItsManifest()
+		second := s.startCommand(combineFaults(hideObjects("bases/"), failCalls(operationCreate, syscall.ENOSPC, "base")))
+		time.Sleep(3 * checkInterval)
+		second.kill()
+		knownissue.ExpectFailure(s, s.findDeletedObjects(expected))
+	})
+}
+
+// killCommandAfterItsManifest returns the objects of a complete base that the catalog has as unfinished.
+func (s *simulation) killCommandAfterItsManifest() []string {
+	first := s.runCommand(baseDuration / 2)
+	first.store.setFault(failCalls(operationCreate, io.ErrUnexpectedEOF, "catalog/"))
+	time.Sleep(baseDuration)
+	first.kill()
+	return s.listNames("base")
+}
+
 // The first command is killed after its base is complete, and before its catalog says so.
 func TestCompleteBaseIsNotTakenForAbandoned(t *testing.T) {
 	for _, prefix := range []string{"bases/", "base-parts/"} {
 		runSimulation(t, func(s *simulation) {
-			first := s.runCommand(baseDuration / 2)
-			first.store.setFault(failCalls(operationCreate, io.ErrUnexpectedEOF, "catalog/"))
-			time.Sleep(baseDuration)
-			first.kill()
-			expected := s.listNames("base")
+			expected := s.killCommandAfterItsManifest()
 			second := s.startCommand(combineFaults(hideObjects(prefix), failCalls(operationCreate, io.ErrUnexpectedEOF, "base")))
 			time.Sleep(3 * checkInterval)
 			second.store.setFault(nil)
@@ -370,5 +439,21 @@ func TestListedIncrementThatStaysAbsentEndsItsChain(t *testing.T) {
 		if point := s.stopAndRestore(running); point.base.position.chain != 2 {
 			s.Fatalf("the restore uses base %s, expected one of chain 2", point.base.id)
 		}
+	})
+}
+
+// The store answers as if it had lost the last increment.
+func TestKnownIssueHiddenLastIncrementOpensAGap(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		s.requireNoError(s.runCommand(settleTime).stop())
+		hiddenName := s.getLastName(incrementDirectory)
+		running := s.startCommand(combineFaults(failCalls(operationRead, fs.ErrNotExist, hiddenName), omitObjects(incrementDirectory, hiddenName, func() bool { return true })))
+		time.Sleep(2*retryTimeout + settleTime)
+		running.store.setFault(nil)
+		var violation error
+		if point := s.stopAndRestore(running); point.base.position.chain != 1 {
+			violation = fmt.Errorf("the restore uses base %s, expected one of the intact chain 1", point.base.id)
+		}
+		knownissue.ExpectFailure(s, violation)
 	})
 }

@@ -22,7 +22,7 @@ var errUnknownBase = errors.New("the location has a base that the catalog does n
 // manifest after it has stored its epoch, and the epoch is verified again between the deletions of the manifests and of the parts.
 // So either it finds no parent, or the parts stay.
 func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention bool) (deletedParts []archive.Object, err error) {
-	garbage := map[string][]archive.Object{}
+	garbage, holds := map[string][]archive.Object{}, []archive.Object(nil)
 	for _, directory := range repositoryDirectories {
 		if directory == incrementDirectory && !hasRetention {
 			continue
@@ -30,6 +30,9 @@ func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention 
 		objects, err := r.store.ListObjects(directory, "")
 		if err != nil {
 			return nil, err
+		}
+		if directory == baseDirectory {
+			holds = slices.DeleteFunc(slices.Clone(objects), func(object archive.Object) bool { return !strings.Contains(object.Name, holdInfix) })
 		}
 		garbage[directory] = slices.DeleteFunc(objects, func(object archive.Object) bool { return !c.isGarbage(object.Name) })
 	}
@@ -41,7 +44,7 @@ func (r repository) deleteGarbage(ctx context.Context, c *catalog, hasRetention 
 	if err := r.deleteInEpoch(ctx, c, garbage[baseDirectory]); err != nil {
 		return nil, err
 	}
-	parts, increments, err := r.selectProvenGarbage(c, parts, garbage[incrementDirectory])
+	parts, increments, err := r.selectProvenGarbage(c, parts, garbage[incrementDirectory], holds)
 	if err := r.deleteInEpoch(ctx, c, slices.Concat(increments, parts, garbage[catalogDirectory])); err != nil {
 		return nil, err
 	}
@@ -67,8 +70,8 @@ func (c *catalog) listUnrecordedManifests(objects []archive.Object) (manifests [
 // selectProvenGarbage returns those of parts and increments, which c does not need, that no other base and no hold can need either.
 //
 // c may have been built from incomplete listings, and the listing of the manifests and holds may be empty or end early. So that
-// counts only up to its last manifest, and only if it reaches the newest verified base.
-func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.Object) (_, _ []archive.Object, _ error) {
+// counts only up to its last manifest, and only if it reaches the newest verified base. holds, from an earlier listing, count even if it omits them.
+func (r repository) selectProvenGarbage(c *catalog, parts, increments, holds []archive.Object) (_, _ []archive.Object, _ error) {
 	if len(parts)+len(increments) == 0 {
 		return nil, nil, nil
 	}
@@ -94,7 +97,7 @@ func (r repository) selectProvenGarbage(c *catalog, parts, increments []archive.
 		return slices.Contains(c.FailedBaseIDs, id) || lastListedID != "" && slices.Contains(c.removedBaseIDs, id) ||
 			id < lastListedID && r.isAbsent(base{id: id}.getManifestName())
 	}
-	parts, err = r.excludeHeldParts(parts, listed)
+	parts, err = r.excludeHeldParts(parts, slices.Concat(listed, slices.DeleteFunc(holds, func(hold archive.Object) bool { return slices.Contains(listed, hold) })))
 	isGoneByOwnerID := map[string]bool{}
 	parts = slices.DeleteFunc(parts, func(part archive.Object) bool {
 		ownerID, _ := parsePartName(part.Name)
