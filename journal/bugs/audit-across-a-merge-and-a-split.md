@@ -29,3 +29,14 @@ untallied neighbour, and that splits at the old boundary. The first slot's ID is
 | **Also ask the shards that were split off, and repeat if their slot map has a merge that the tallied shard's lacked** | Chosen. A map's version minus its number of ranges rises with each merge, and with no split |
 
 That relies on one version for each split. If several splits ever share a version, this needs a counter of merges instead. `TestAuditIsNotRepeatedAfterASplit` shows that a split still costs no repeat.
+
+## Leaders of 57a4dd7e
+
+Those send no ID, so a node of a later release did not check them. That was found by reading. On processes, with only the auditing node upgraded, the testers' script reported `held 400 + escrow 0 differs from minted 300` in its first audit.
+
+If either reply lacks the ID, the node now compares the number of merges in its own slot map with that before the tallies. The first attempt above also used that map, and failed. The difference is the query of each shard after the tallies:
+the router addresses a call to a shard's ID, so an answer means that its map has the last merge of those slots. The same script then passed 8 of 8 audits.
+
+**Cost.** While such leaders remain, a merge of any shards during the tallies repeats them, up to five times. An audit that a node of 57a4dd7e runs is unchanged.
+
+**Test.** `TestAuditOfLegacyLeadersIsRepeatedOnlyAfterAMerge`.

@@ -9,7 +9,7 @@
 **Fix.** That read treats a 404 like any other failure: it is repeated for 30 s, and counts as an outage if the store fails its check too, or another command has taken over.
 Without that last condition, a writer that was paused while the other deleted the increment could not stop in time, as `TestPausedWriterDamagesNothing` showed.
 
-**Cost.** An increment that is listed but really lost delays the new chain by 30 s. A gap still opens if the listing omits the last increment and two reads of it also get a 404, since that is how a real loss shows.
+**Cost.** An increment that is listed but really lost delays the new chain by 30 s. A gap still opens if the listing omits the last increment and two reads of it also get a 404, since that is how a real loss shows. Waiting longer only moves that bound, and after a real loss no later action is restorable until the new chain has a base. `TestKnownIssueHiddenLastIncrementOpensAGap` shows it.
 
 **Tests.** `TestFalseAbsenceOfTheLastIncrementOpensNoGap`, `TestAbsenceOfTheLastIncrementDuringAnOutageOpensNoGap`, `TestListedIncrementThatStaysAbsentEndsItsChain`.
 

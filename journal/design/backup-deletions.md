@@ -19,7 +19,7 @@ No object of a location is ever replaced: every write is conditional. Each delet
 | The record of an abandoned base | `stepResolve` | Its manifest is neither listed nor readable, and a later base is complete or the location is full. A manifest that appears later is recorded again |
 | A manifest | `deleteGarbage` | This command has removed its record by one of the first three rows, or has failed to complete it. Any other manifest without a record stops all deletions |
 | A part of a failed base | `selectProvenGarbage` | The catalog names the base as failed: its own writer gave it up, or the newest version had it as unfinished and the location is full |
-| Any other part | `excludeSharedParts`, `selectProvenGarbage` | The manifests that may refer to it have been read, and so have the holds. A listing made after the deletion of the manifests reaches the newest verified base. Unless this command has removed the owner, that listing has passed the owner's name, and a read does not find its manifest |
+| Any other part | `excludeSharedParts`, `selectProvenGarbage` | The manifests that may refer to it have been read, and so have the holds of two listings. A listing made after the deletion of the manifests reaches the newest verified base. Unless this command has removed the owner, that listing has passed the owner's name, and a read does not find its manifest |
 | An increment | `selectProvenGarbage` | It precedes the catalog's first run, and is not after the oldest base, of a listing as above |
 | An old version of the catalog | `writeCatalog`, `isGarbage` | Three later versions were created, and the last is listed. The catalog can be rebuilt |
 | A version of the catalog in another cluster's location | `writeCatalog` | This command has just created it, and the listing names the other cluster |
@@ -55,8 +55,8 @@ A hold is deleted only by the operator.
 ## Limits
 
 - A store that reports a full disk with another error gets no early deletion. The backup then stops advancing until the operator frees space.
-- A base whose writer died between its manifest and the next catalog is lost if the store is full, and hides that manifest from both reads and listings. That looks exactly like a base that was killed earlier.
-- A listing that omits a hold, but has a later manifest, releases the held parts.
+- A base whose writer died between its manifest and the next catalog is lost if the store is full, and hides that manifest from both reads and listings. That looks exactly like a base that was killed earlier, whose parts must go or the full location never gets another: `TestKnownIssueHiddenUnrecordedBaseIsDeletedInAFullLocation`.
+- Two consecutive listings that omit a hold, but have a later manifest, release the held parts. An operator's deletion of the hold, which is how parts are released, gives the same answers: `TestKnownIssueHoldThatNoListingHasIsReleased`. [One such listing](../bugs/one-listing-released-a-hold.md) does not.
 - A command that starts on a mount point with an older backup of the cluster continues that one. Only a running command knows that it is older.
 
 **Tests.** `TestRetainedTimesSurviveFalseAnswers` runs seeded periods of 404s, empty and truncated listings, truncated reads, stalls, outages, a full location, changed `--retain` and kills.
