@@ -46,3 +46,13 @@ Two signs of a mount point now stop a command before it writes:
 `TestKnownIssueFirstFollowerWritesToAMountPointWithFiles` shows it.
 
 **Tests.** `TestFirstFollowerDoesNotWriteToAnEmptyMountPoint`, `TestPathBelowAListedMountPointNeedsItsMount` and `TestOnlyAnEmptyDirectoryIsAPossibleMountPoint`.
+
+## A mount point that is missing or behind a link
+
+An independent tester (a model) found that both kinds of backup passed the check of `/etc/fstab` if the listed mount point did not exist yet, or was listed through a symbolic link.
+The check compared the table's text only with the resolved ancestor of the path that exists.
+
+It now compares the whole path, as given and resolved. It also resolves the parent of a mount point whose name occurs in the path, and touches no other, since a hung share would block it.
+A mount point that is itself a link is still missed if the command names its target.
+
+`TestMissingOrLinkedMountPointNeedsItsMount` fails without the fix. The tester's script passes.

@@ -27,10 +27,37 @@ func findExistingAncestor(path string) (string, error) {
 	}
 }
 
+// resolveExistingPart returns the absolute path without symbolic links in the part of it that exists.
+func resolveExistingPart(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return resolved, err
+	}
+	resolved, err = resolveExistingPart(filepath.Dir(path))
+	return filepath.Join(resolved, filepath.Base(path)), err
+}
+
+func isAtOrBelow(path, directory string) bool { return strings.HasPrefix(path+"/", directory+"/") }
+
+// isBelowLinkedMountPoint is isAtOrBelow for a mountPoint whose parent has symbolic links. A look at another share could hang, so
+// it resolves only that parent, and only if the path resolved has an element with the name of mountPoint.
+func isBelowLinkedMountPoint(resolved, mountPoint string) bool {
+	name := filepath.Base(mountPoint)
+	if !strings.Contains(resolved+"/", "/"+name+"/") {
+		return false
+	}
+	parent, err := resolveExistingPart(filepath.Dir(mountPoint))
+	return err == nil && isAtOrBelow(resolved, filepath.Join(parent, name))
+}
+
 // RequireMounted returns an error if path, which need not exist, is at or below a mount point of the file at tablePath on
 // which nothing is mounted. A table that cannot be read lists none.
 func RequireMounted(path, tablePath string) error {
-	existing, err := findExistingAncestor(path)
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	resolved, err := resolveExistingPart(absolute)
 	if err != nil {
 		return err
 	}
@@ -40,9 +67,8 @@ func RequireMounted(path, tablePath string) error {
 		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
 			continue
 		}
-		// Resolving the mount point of another share could hang.
 		mountPoint := filepath.Clean(mountTableEscapes.Replace(fields[1]))
-		if strings.HasPrefix(existing+"/", mountPoint+"/") && !isMountRoot(mountPoint) {
+		if (isAtOrBelow(absolute, mountPoint) || isAtOrBelow(resolved, mountPoint) || isBelowLinkedMountPoint(resolved, mountPoint)) && !isMountRoot(mountPoint) {
 			return fmt.Errorf("%s lists %s, but nothing is mounted there: mount its share", tablePath, mountPoint)
 		}
 	}

@@ -36,6 +36,22 @@ func TestPathBelowAListedMountPointNeedsItsMount(t *testing.T) {
 	}
 }
 
+func TestMissingOrLinkedMountPointNeedsItsMount(t *testing.T) {
+	root := makeTree(t)
+	table := "a:/a " + root + "/missing nfs\na:/b " + root + "/link/inner nfs\nproc " + root + "/mounted proc\n"
+	if err := errors.Join(os.WriteFile(root+"/fstab", []byte(table), 0o600), os.Mkdir(root+"/my share/inner", 0o700), os.Symlink("/proc", root+"/mounted")); err != nil {
+		t.Fatal(err)
+	}
+	for path, isRefused := range map[string]bool{
+		root + "/missing": true, root + "/missing/new": true, root + "/link/inner/new": true, root + "/my share/inner/new": true,
+		root + "/missing2": false, root + "/link/new": false, root + "/my share2/inner": false, root + "/mounted/new": false,
+	} {
+		if err := RequireMounted(path, root+"/fstab"); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "mount its share") {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", path, err, isRefused)
+		}
+	}
+}
+
 func TestOnlyAnEmptyDirectoryIsAPossibleMountPoint(t *testing.T) {
 	root := makeTree(t)
 	share, prepared := root+"/my share", root+"/my share2"
