@@ -74,7 +74,7 @@ For a run of 33 segments of 1 MiB, with a store in memory and on a machine with 
 
 - A UUIDv7 in a gap counts as new until the repair if its time is [within a minute of the present](../bugs/future-request-id-in-a-gap.md).
 - The check of a fetched run knows only the replica's own segment size, so it can miss a gap shorter than a segment that a replica with another size wrote.
-- A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. No query needs it meanwhile.
+- A damaged run of an open log that the local files still cover is replaced only with the next sealed segment. [No query needs it](../bugs/search-by-time-needed-a-lost-run.md) meanwhile.
 - Requests that have executed twice stay so.
 
 ## An index that 57a4dd7e had copied back without a checkpoint

@@ -417,3 +417,22 @@ func TestIndexDropWaitsForAVersionWithTheConfirmedRuns(t *testing.T) {
 		t.Fatalf("dropIndex returned %t and %v, and the log has receipt 0: %t, expected no step and the receipt", hasAdvanced, err, hasReceipt)
 	}
 }
+
+func TestSearchByTimeNeedsNoLostRunThatTheLocalIndexCovers(t *testing.T) {
+	store := newMemoryStore()
+	replicas := newReplicaSet(t, store, 8<<10)
+	f := replicas[0]
+	f.options.Archive.LocalSegmentCount = 100
+	replicas.grow(1, 4000)
+	maps.DeleteFunc(store.objects, func(name string, _ []byte) bool { return isRunName(name) })
+	f.options.Archive.LocalSegmentCount = 2
+	// No further segment is sealed, so the runs are not replaced.
+	var err error
+	for range 100 {
+		err = replicas.drainArchives()
+	}
+	if !errors.Is(err, errMissingObject) || f.log.version.firstLocalAddress != 0 || f.log.getFirstLocalPage() <= samplePageCount {
+		t.Fatalf("the archive returned %v and left %v, expected errMissingObject, all runs and few segments", err, f.listFileNames())
+	}
+	f.assertLog(f.log, f.records, 30)
+}

@@ -101,6 +101,10 @@ func (v *View) narrowByCatalog(timestamp int64, low, high uint64) (newLow, newHi
 			samples, err = searched.readPostings(indexTime, first, math.MaxUint64, 2, mode)
 			return err
 		})
+		// The samples only save probes, and a lost run that the local runs cover is not replaced before the next sealed segment.
+		if isObjectFault(err) && v.log.hasLocalFilesFrom(v.version, searched.objects.firstAddress) {
+			return min(low, high), high, nil
+		}
 		if len(samples) > 0 {
 			low, high = max(low, uint64(samples[0].address)), min(high, endPage)
 		}
