@@ -58,9 +58,9 @@ type call struct {
 	hasCallerID bool
 	// hasSession is set for an action with a session, and for an open_session.
 	hasSession bool
-	// slot is that of the shard that serves the call first, or noSlot.
-	slot    slots.Slot
-	isOrder bool
+	// slot is that of the shard that serves the call first, or noSlot. otherSlot is that of findOtherSlot.
+	slot, otherSlot slots.Slot
+	isOrder         bool
 	// directLink is set while the attempt that is queued or sent bypasses the home link.
 	directLink   *link
 	lastCode     meridianv1.Code

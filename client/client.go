@@ -153,6 +153,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	}
 	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
 	added.submitTime, added.isRenewal, added.slot = now, request.GetRenewSession() != nil, findSlot(request)
+	added.otherSlot = findOtherSlot(action)
 	added.isOrder = request.GetAction().GetPlaceOrder() != nil || request.GetAction().GetAmendOrder() != nil
 	added.hasCallerID, added.hasSession = hasCallerID, action.GetSession() != nil || opening != nil
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)

@@ -158,7 +158,10 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		return completions
 	}
 	if class != classNoResult {
-		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
+		c.retries.AddAnswer(getRetryGroup(answered.slot), isRetry)
+	}
+	if class == classSuccess && answered.otherSlot != noSlot {
+		c.retries.AddSuccess(getRetryGroup(answered.otherSlot))
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }

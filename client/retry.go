@@ -50,14 +50,31 @@ func (t *retryTable) FindWaitingCall(tag uint64, attemptCount int) *retry.Backlo
 // QueueRetry implements retry.CallTable.
 func (t *retryTable) QueueRetry(tag uint64) { (*Client)(t).queueCall(t.table.findCall(tag)) }
 
-// getRetryGroup returns the top bits of the call's slot. A shard has consecutive slots, so few groups span two.
-func (c *call) getRetryGroup() uint8 {
-	return uint8(min(uint32(c.slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
+// getRetryGroup returns the top bits of slot. A shard has consecutive slots, so few groups span two.
+func getRetryGroup(slot slots.Slot) uint8 {
+	return uint8(min(uint32(slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
+}
+
+// findOtherSlot returns the slot of the book of action, or of the first other account in its payments and moves, or noSlot.
+func findOtherSlot(action *meridianv1.Action) slots.Slot {
+	if commodity := cmp.Or(action.GetPlaceOrder().GetCommodity(), action.GetAmendOrder().GetCommodity(), action.GetCancelOrders().GetCommodity()); commodity != 0 {
+		return slots.ComputeBookSlot(commodity)
+	}
+	for _, operation := range action.GetTransaction().GetOperations() {
+		pay, move := operation.GetPay(), operation.GetMoveItem()
+		for _, account := range [...]uint64{pay.GetAccount(), pay.GetToAccount(), move.GetAccount(), move.GetToAccount()} {
+			if account != 0 && account != action.Actor {
+				return slots.ComputeAccountSlot(account)
+			}
+		}
+	}
+	return noSlot
 }
 
 func (c *call) describeRetry() retry.Call {
 	return retry.Call{
-		Tag: c.tag, Group: c.getRetryGroup(), IsOrder: c.isOrder, AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
+		Tag: c.tag, Group: getRetryGroup(c.slot), OtherGroup: getRetryGroup(c.otherSlot), HasOtherGroup: c.otherSlot != noSlot,
+		IsOrder: c.isOrder, AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
 		SubmitTime: c.submitTime, Deadline: c.deadline, Backlog: &c.backlog,
 	}
 }

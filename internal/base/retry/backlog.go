@@ -24,7 +24,9 @@ type BacklogState struct {
 	endTime, submitTime time.Duration
 	// IsDeferred is set while an attempt from the backlog is queued or sent. It must be sent as a deferred request.
 	IsDeferred bool
-	group      queueGroup
+	// hadNoQuorum is set after the first code 202. isInOtherGroup is set while the call waits in its OtherGroup.
+	hadNoQuorum, isInOtherGroup bool
+	group                       queueGroup
 }
 
 // IsInBacklog reports whether a call that awaits a retry does so in the backlog.

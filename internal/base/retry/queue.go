@@ -57,16 +57,25 @@ func (q *retryQueue) removeFirstEntry(groupIndex int) {
 	q.entryCount--
 }
 
-// queueGroup is a Call.Group, plus firstOrderGroup for an order.
+// queueGroup is the group in which a Call waits, plus firstOrderGroup for an order.
 type queueGroup uint16
 
 const firstOrderGroup = math.MaxUint8 + 1
 
-func (c *Call) getQueueGroup() queueGroup {
-	if c.IsOrder {
-		return firstOrderGroup + queueGroup(c.Group)
+// getGroups returns the group in which the call waits, and its other one.
+func (c *Call) getGroups() (blocking, other uint8) {
+	if c.Backlog.isInOtherGroup {
+		return c.OtherGroup, c.Group
 	}
-	return queueGroup(c.Group)
+	return c.Group, c.OtherGroup
+}
+
+func (c *Call) getQueueGroup() queueGroup {
+	blocking, _ := c.getGroups()
+	if c.IsOrder {
+		return firstOrderGroup + queueGroup(blocking)
+	}
+	return queueGroup(blocking)
 }
 
 // getWindowIndex counts all orders as one group, since those of a saturated book have many actors.

@@ -21,7 +21,10 @@ const (
 type Call struct {
 	Tag uint64
 	// Group is the same for the calls of one shard, or of one part of a shard.
-	Group                uint8
+	Group uint8
+	// OtherGroup is that of the call's book or second account, if HasOtherGroup.
+	OtherGroup           uint8
+	HasOtherGroup        bool
 	AttemptCount         int
 	LastCode             meridianv1.Code
 	IsSession, IsOrder   bool
@@ -86,8 +89,11 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 	if refused.IsSession {
 		backoff = min(backoff, maxSessionBackoff)
 	}
-	if refused.LastCode != meridianv1.Code_CODE_UNAVAILABLE {
-		s.isFailing[refused.Group] = true
+	if refused.LastCode == meridianv1.Code_CODE_NO_QUORUM && refused.HasOtherGroup {
+		s.attributeRefusal(&refused)
+	}
+	if blocking, _ := refused.getGroups(); refused.LastCode != meridianv1.Code_CODE_UNAVAILABLE {
+		s.isFailing[blocking] = true
 	}
 	refused.retryAfter = retryAfter
 	delay := max(backoff, retryAfter)
@@ -101,6 +107,19 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 	}
 	return retryTime
 }
+
+// attributeRefusal chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable.
+// In a group that answers, the call would be preferred at each retry.
+func (s *Scheduler) attributeRefusal(refused *Call) {
+	state := refused.Backlog
+	if blocking, other := refused.getGroups(); !s.isFailing[blocking] && (state.hadNoQuorum || s.isFailing[other]) {
+		state.isInOtherGroup = !state.isInOtherGroup
+	}
+	state.hadNoQuorum = true
+}
+
+// AddSuccess takes the OtherGroup of a call that has succeeded. A rejection may come from the shard of its Group alone.
+func (s *Scheduler) AddSuccess(otherGroup uint8) { s.isFailing[otherGroup] = false }
 
 // AddAnswer counts a response without a 2xx code, to a call of group.
 func (s *Scheduler) AddAnswer(group uint8, isRetry bool) {

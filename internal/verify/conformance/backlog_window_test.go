@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -28,8 +29,8 @@ func retryBehindOneBook(t *testing.T, tested sdk, request *meridianv1.Request) e
 	d := c.connectDriver(tested, clientOptions{})
 	var orders []*meridianv1.Request
 	for actor := uint64(100); len(orders) < orderCount; actor++ {
-		// No answer to these shows that the player's part of a shard is back.
-		if slots.ComputeAccountSlot(actor)>>8 != slots.ComputeAccountSlot(player.Account)>>8 {
+		// No answer to these shows that the part of a shard with the player, or with the other book, is back.
+		if part := slots.ComputeAccountSlot(actor) >> 8; part != slots.ComputeAccountSlot(player.Account)>>8 && part != slots.ComputeBookSlot(35)>>8 {
 			orders = append(orders, client.NewPlaceOrder(client.Party{Account: actor}, &meridianv1.PlaceOrder{Commodity: 34}))
 		}
 	}
@@ -80,4 +81,52 @@ func TestOrdersOfAnUnavailableActorDoNotDelayOthersOfTheirBook(t *testing.T) {
 			retry.sendError(codeNoQuorum)
 		}
 	})
+}
+
+func TestCallsForAnUnavailableBookOrPayeeDoNotDelayOthersOfTheirActor(t *testing.T) {
+	const unavailableTarget, availableTarget = 34, 35
+	for name, newRequest := range map[string]func(target uint32) *meridianv1.Request{
+		"book": func(target uint32) *meridianv1.Request {
+			return client.NewPlaceOrder(player, &meridianv1.PlaceOrder{Commodity: target})
+		},
+		"payee": func(target uint32) *meridianv1.Request {
+			return client.NewTransaction(player, "pay").Pay(player.Account, uint64(target), 1, 1).Request()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, func(t *testing.T, tested sdk) {
+				// The client has 100 tokens for retries, and gets 4 more a second.
+				const unavailableCount, maxRefusedCount = 400, 120
+				c := startScriptedCluster(t, 1)
+				d := c.connectDriver(tested, clientOptions{})
+				// The second refusal of one call, after an answer to its actor, shows that its other shard is the unavailable one.
+				d.submitTick(newRequest(unavailableTarget), newGrant(player))
+				first := c.receiveAttempts(2)
+				first[0].sendError(codeNoQuorum)
+				retry := c.receiveAttempt()
+				first[1].sendSuccess()
+				retry.sendResponse(&meridianv1.Response{Error: &meridianv1.Error{Code: codeNoQuorum, RetryAfterMs: 60_000}})
+
+				var requests []*meridianv1.Request
+				for range unavailableCount {
+					requests = append(requests, newRequest(unavailableTarget))
+				}
+				d.submitTick(append(requests, newRequest(availableTarget), newGrant(player))...)
+				attempts := c.receiveAttempts(unavailableCount + 2)
+				for _, refused := range attempts[:unavailableCount+1] {
+					refused.sendError(codeNoQuorum)
+				}
+				attempts[unavailableCount+1].sendSuccess()
+				expectedID := attempts[unavailableCount].GetAction().RequestId
+				retry = c.receiveAttempt()
+				for refusedCount := 0; !bytes.Equal(retry.GetAction().RequestId, expectedID); refusedCount++ {
+					if refusedCount == maxRefusedCount {
+						t.Fatalf("the call for available shards was not sent again before %d calls for an unavailable one", refusedCount)
+					}
+					retry.sendError(codeNoQuorum)
+					retry = c.receiveAttempt()
+				}
+			})
+		})
+	}
 }

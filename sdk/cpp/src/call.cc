@@ -14,6 +14,22 @@ std::size_t find_group(const v1::Request& request, std::uint32_t slot) {
   return std::min(slot, kSlotCount - 1) * kGroupCount / kSlotCount + (is_order ? kGroupCount : 0);
 }
 
+// Returns the group of the action's book, or of the first other account in its payments and moves.
+std::optional<std::size_t> find_other_group(const v1::Request& request) {
+  const v1::Action& action = request.action();
+  const std::uint32_t commodity =
+      action.place_order().commodity() | action.amend_order().commodity() | action.cancel_orders().commodity();
+  if (commodity != 0) return find_group(request, compute_book_slot(commodity));
+  for (const v1::Operation& operation : action.transaction().operations()) {
+    const v1::Pay& pay = operation.pay();
+    const v1::MoveItem& move = operation.move_item();
+    for (const std::uint64_t account : {pay.account(), pay.to_account(), move.account(), move.to_account()}) {
+      if (account != 0 && account != action.actor()) return find_group(request, compute_slot(account));
+    }
+  }
+  return std::nullopt;
+}
+
 // Returns kSlotCount, which no shard has, for a request that is never routed.
 std::uint32_t find_slot(const v1::Request& request) {
   switch (request.body_case()) {
@@ -88,6 +104,7 @@ Call::Call(v1::Request& request, Duration default_timeout)
       is_renewal(request.has_renew_session()),
       slot(find_slot(request)),
       group(find_group(request, slot)),
+      other_group(find_other_group(request)),
       submit_time(Clock::now()),
       deadline(submit_time + (request.timeout_ms() == 0 ? default_timeout : std::chrono::milliseconds(request.timeout_ms()))) {
   if (request.has_action() || request.has_open_session()) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <list>
+#include <optional>
 
 #include "clock.h"
 #include "meridian/result.h"
@@ -68,8 +69,13 @@ struct Call {
   bool has_caller_id = false;
   // The slot of the shard that serves the call first.
   std::uint32_t slot = 0;
-  // The retry group of slot, plus kGroupCount for an order.
+  // The retry group in which the call waits, plus kGroupCount for an order. It is that of slot unless is_in_other_group.
   std::size_t group = 0;
+  // The group of its book or second account, likewise. is_in_other_group is set while the two are swapped.
+  std::optional<std::size_t> other_group;
+  bool is_in_other_group = false;
+  // Set after the first code 202.
+  bool had_no_quorum = false;
   Time submit_time, deadline;
 
   std::uint64_t tag = 0;

@@ -201,7 +201,7 @@ void Engine::match_response(Leader* source, std::shared_ptr<const v1::Response> 
   if (!call || (error.code() != v1::CODE_OK && (call->state != CallState::kSent || call->leader != source))) return;
   if (get_code_class(error.code()) != CodeClass::kNoResult) {
     call->has_large_batch = is_batch_large;
-    retries_.add_answer(*call);
+    retries_.add_answer(*call, error.code());
     return complete_call(*call, std::move(response));
   }
   if (source) router_.suspend_leader(*source, now);

@@ -54,6 +54,7 @@ void RetryScheduler::Queue::remove_first_entry(std::size_t group) {
 Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) {
   Duration backoff = compute_backoff(policy_.min_backoff, policy_.max_backoff, call.result.attempt_count);
   if (call.kind == CallKind::kSession) backoff = std::min(backoff, kMaxSessionBackoff);
+  if (call.last_code == v1::CODE_NO_QUORUM && call.other_group) attribute_refusal(call);
   if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[call.group % kGroupCount] = true;
   const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
   call.state = CallState::kAwaitingRetry;
@@ -61,6 +62,14 @@ Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) 
     (is_retry_free(call) ? free_retries_ : budgeted_retries_).add_entry(call, retry_time);
   }
   return retry_time;
+}
+
+void RetryScheduler::attribute_refusal(Call& call) {
+  if (!is_failing_[call.group % kGroupCount] && (call.had_no_quorum || is_failing_[*call.other_group % kGroupCount])) {
+    std::swap(call.group, *call.other_group);
+    call.is_in_other_group = !call.is_in_other_group;
+  }
+  call.had_no_quorum = true;
 }
 
 // That includes an old call that a node's queue has refused, and any overload while the backlog lasts.
@@ -82,8 +91,11 @@ bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time, Durat
   return true;
 }
 
-void RetryScheduler::add_answer(const Call& call) {
-  is_failing_[call.group % kGroupCount] = false;
+void RetryScheduler::add_answer(const Call& call, v1::Code code) {
+  // A rejection may come from the actor's shard alone.
+  const bool is_success = code == v1::CODE_OK;
+  if (is_success || !call.is_in_other_group) is_failing_[call.group % kGroupCount] = false;
+  if (call.other_group && (is_success || call.is_in_other_group)) is_failing_[*call.other_group % kGroupCount] = false;
   for (RetryBudget* budget : {&budget_, &backlog_budget_}) budget->add_answer(call.result.attempt_count > 1 || call.is_deferred);
 }
 

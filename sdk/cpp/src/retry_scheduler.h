@@ -38,7 +38,7 @@ class RetryScheduler {
   // Makes the call await a retry at retry_time, if it belongs in the backlog.
   bool add_to_backlog(Call& call, Time now, Time retry_time, Duration retry_after = {});
   // Counts a response without a 2xx code.
-  void add_answer(const Call& call);
+  void add_answer(const Call& call, v1::Code code);
   // Queues the retries that should not wait for a batch, and returns the time at which to call it again.
   Time queue_due_retries(Time now);
   // Queues the due retries, for a batch that is about to be sent.
@@ -63,6 +63,9 @@ class RetryScheduler {
   };
   static constexpr std::size_t kNoGroupLimit = SIZE_MAX;
 
+  // Chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable. In a group
+  // that answers, the call would be preferred at each retry.
+  void attribute_refusal(Call& call);
   std::size_t get_backlog_window() const;
   std::size_t get_backlog_size() const { return backlog_.entry_count + backlog_by_age_.entry_count; }
   bool is_backlog_empty() const { return get_backlog_size() + table_.get_deferred_count() == 0; }

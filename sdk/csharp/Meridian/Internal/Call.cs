@@ -47,9 +47,26 @@ namespace Meridian.Internal
                 : IsRenewal || request.OpenSession != null || request.CloseSession != null || request.Subscribe != null ? CallKind.Session : CallKind.Read;
             ulong account = request.Action?.Actor ?? (request.Read?.Accounts.Count > 0 ? request.Read.Accounts[0].Account : 0);
             bool isOrder = request.Action?.PlaceOrder != null || request.Action?.AmendOrder != null;
-            Group = (int)(Slots.ComputeSlot(account) * GroupCount / Slots.SlotCount) + (isOrder ? GroupCount : 0);
+            int ComputeGroup(ulong key) => (int)(Slots.ComputeSlot(key) * GroupCount / Slots.SlotCount) + (isOrder ? GroupCount : 0);
+            ulong otherKey = request.Action == null ? 0 : FindOtherKey(request.Action);
+            (ActorGroup, OtherGroup) = (ComputeGroup(account), otherKey == 0 ? null : ComputeGroup(otherKey));
             Deadline = SubmitTime + (request.TimeoutMs == 0 ? options.RequestTimeout.TotalMilliseconds : request.TimeoutMs);
             EncodedRequest = request.ToByteArray();
+        }
+
+        /// <summary>Returns the key of the action's book, or the first other account in its payments and moves, or 0.</summary>
+        private static ulong FindOtherKey(V1.Action action)
+        {
+            uint commodity = action.PlaceOrder?.Commodity ?? action.AmendOrder?.Commodity ?? action.CancelOrders?.Commodity ?? 0;
+            if (commodity != 0) return 1UL << 63 | commodity;
+            if (action.Transaction == null) return 0;
+            foreach (V1.Operation operation in action.Transaction.Operations)
+            {
+                ulong source = operation.Pay?.Account ?? operation.MoveItem?.Account ?? 0, target = operation.Pay?.ToAccount ?? operation.MoveItem?.ToAccount ?? 0;
+                if (source != 0 && source != action.Actor) return source;
+                if (target != 0 && target != action.Actor) return target;
+            }
+            return 0;
         }
 
         public byte[] EncodedRequest { get; }
@@ -62,7 +79,18 @@ namespace Meridian.Internal
         public bool HasCallerId { get; }
 
         /// <summary>Is the same for the calls of one shard, or of one part of a shard. That of an order is higher by <see cref="GroupCount"/>.</summary>
-        public int Group { get; }
+        public int ActorGroup { get; }
+
+        /// <summary>The group of the call's book or second account, likewise.</summary>
+        public int? OtherGroup { get; }
+
+        public bool IsInOtherGroup { get; set; }
+
+        /// <summary>The group in which the call waits.</summary>
+        public int Group => IsInOtherGroup ? OtherGroup!.Value : ActorGroup;
+
+        /// <summary>Set after the first code 202.</summary>
+        public bool HadNoQuorum { get; set; }
 
         public double SubmitTime { get; } = Clock.Now;
 

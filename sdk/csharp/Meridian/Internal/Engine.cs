@@ -221,7 +221,7 @@ namespace Meridian.Internal
             // The failure of an attempt that was abandoned says nothing of the present one.
             if (_table.FindCall(response.Tag) is not { } call || code != V1.Code.Ok && call.Connection != source) return;
             bool hasResult = code.GetClass() != CodeClass.NoResult;
-            if (hasResult) _retries.AddAnswer(call);
+            if (hasResult) _retries.AddAnswer(call, code);
             if (hasResult || call.Kind != CallKind.Session && _options.MaxAttemptCount != 0 && call.AttemptCount >= _options.MaxAttemptCount)
             {
                 CompleteCall(call, response);

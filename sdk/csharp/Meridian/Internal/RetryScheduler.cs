@@ -72,13 +72,24 @@ namespace Meridian.Internal
         {
             double backoff = Clock.ComputeBackoff(_options.MinBackoff.TotalMilliseconds, _options.MaxBackoff.TotalMilliseconds, call.AttemptCount);
             if (call.Kind == CallKind.Session) backoff = Math.Min(backoff, MaxSessionBackoff);
-            _isFailing[call.Group % Call.GroupCount] |= call.LastCode != V1.Code.Unavailable;
             double retryAfter = call.LastRefusal!.Error!.RetryAfterMs, retryTime = now + Clock.AddJitter(Math.Max(backoff, retryAfter));
             _table.EndAttempt(call, CallState.AwaitingRetry);
+            if (call.LastCode == V1.Code.NoQuorum && call.OtherGroup is { } otherGroup) AttributeRefusal(call, call.IsInOtherGroup ? call.ActorGroup : otherGroup);
+            _isFailing[call.Group % Call.GroupCount] |= call.LastCode != V1.Code.Unavailable;
             // Session calls, and the first retries after a change of leader, need no token.
             bool isFree = call.Kind == CallKind.Session || call.AttemptCount <= 2 && call.LastCode == V1.Code.Unavailable;
             if (!AddToBacklog(call, now, retryTime, retryAfter)) (isFree ? _freeRetries : _budgetedRetries).AddEntry(call, retryTime);
             return retryTime;
+        }
+
+        /// <summary>
+        /// Chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable. In a group that
+        /// answers, the call would be preferred at each retry.
+        /// </summary>
+        private void AttributeRefusal(Call call, int alternativeGroup)
+        {
+            call.IsInOtherGroup ^= !_isFailing[call.Group % Call.GroupCount] && (call.HadNoQuorum || _isFailing[alternativeGroup % Call.GroupCount]);
+            call.HadNoQuorum = true;
         }
 
         /// <summary>Makes the call await a retry at <paramref name="retryTime"/>, if it belongs in the backlog.</summary>
@@ -98,9 +109,11 @@ namespace Meridian.Internal
         }
 
         /// <summary>Counts a response without a 2xx code.</summary>
-        public void AddAnswer(Call call)
+        public void AddAnswer(Call call, V1.Code code)
         {
-            _isFailing[call.Group % Call.GroupCount] = false;
+            _isFailing[call.ActorGroup % Call.GroupCount] = false;
+            // A rejection may come from the actor's shard alone.
+            if (code == V1.Code.Ok && call.OtherGroup is { } otherGroup) _isFailing[otherGroup % Call.GroupCount] = false;
             _budgetedRetries.Budget!.AddAnswer(call.AttemptCount > 1 || call.IsDeferred);
             _backlog.Budget!.AddAnswer(call.AttemptCount > 1 || call.IsDeferred);
         }
