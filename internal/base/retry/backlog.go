@@ -38,7 +38,7 @@ func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endT
 // cluster, and new calls are refused with them. They are therefore sent as deferred requests, which a node serves from
 // spare capacity. A client's share of the node's queue follows the size of its backlog, so that all finish together.
 //
-// The oldest call is sent first. The calls of a failing group follow in the order of their backoffs, so that the old calls of a
+// The oldest call is sent first. The calls of the failing groups follow in turns, so that the old calls of a
 // shard that is still down do not keep the client from finding one that is back. A group that has half of the window gets
 // more only if no other has a due call, so that a saturated book or account does not delay the rest of the backlog.
 type backlog struct {

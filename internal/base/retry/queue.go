@@ -8,7 +8,8 @@ import (
 )
 
 // retryQueue orders retries by time, except that the due retries of a failing group follow those of the other groups.
-// The calls of an unavailable shard are always overdue, and would otherwise take every token.
+// The calls of an unavailable shard are always overdue, and would otherwise take every token. Among the failing groups, one
+// that has just got code 202 goes last, so that the client finds a shard that is back although it has no new call for it.
 type retryQueue struct {
 	// groups has a heap for each group with an entry.
 	groups []entryHeap
@@ -39,7 +40,11 @@ func (s *Scheduler) findNextGroup(q *retryQueue, now time.Duration, groupLimit i
 		if isNextPreferred && firstTime >= nextTime || int(s.backlog.groupCounts[q.groupNumbers[index].getWindowIndex()]) >= groupLimit {
 			continue
 		}
-		isPreferred := firstTime <= now && !s.isFailing[uint8(q.groupNumbers[index])]
+		group := uint8(q.groupNumbers[index])
+		isPreferred := firstTime <= now && !s.isFailing[group]
+		if !isPreferred {
+			firstTime = max(firstTime, s.noQuorumTimes[group])
+		}
 		if isPreferred || !isNextPreferred && firstTime < nextTime {
 			nextIndex, nextTime, isNextPreferred = index, firstTime, isPreferred
 		}

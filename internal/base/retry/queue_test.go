@@ -1,11 +1,13 @@
 package retry
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // waitingCalls is a CallTable whose calls wait until they are queued.
@@ -40,6 +42,32 @@ func TestUnavailableShardDoesNotDelayTheRetriesOfOthers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueCallsForAnUnavailableThirdAccountDelayOthersOfTheirActor(t *testing.T) {
+	// The last call needs only the two groups, and the others also a third shard that stays unavailable.
+	const lastTag, actorGroup, payeeGroup = 400, 1, 2
+	calls, states := waitingCalls{}, make([]BacklogState, lastTag+1)
+	scheduler := MakeScheduler(Options{Calls: calls, MaxBackoff: time.Second, DrawDuration: func(time.Duration) time.Duration { return 0 }})
+	for now := time.Second; now < 10*time.Second; now += 100 * time.Millisecond {
+		for tag := range uint64(lastTag + 1) {
+			if calls[tag] == nil {
+				calls[tag] = &states[tag]
+				scheduler.EndAttempt(calls[tag])
+				scheduler.ScheduleRetry(Call{
+					Tag: tag, Group: actorGroup, OtherGroup: payeeGroup, HasOtherGroup: true, AttemptCount: 1, LastCode: meridianv1.Code_CODE_NO_QUORUM,
+					SubmitTime: time.Duration(tag), Deadline: time.Minute, Backlog: calls[tag],
+				}, now, 0)
+			}
+		}
+		scheduler.AddAnswer(actorGroup, false)
+		scheduler.AddSuccess(payeeGroup)
+		if scheduler.QueueDueRetries(now); calls[lastTag] == nil {
+			knownissue.ExpectFailure(t, nil)
+			return
+		}
+	}
+	knownissue.ExpectFailure(t, errors.New("the call for available shards was not sent again in 9 s"))
 }
 
 // BenchmarkRetryQueue removes and adds one entry of a backlog that has calls of every group.

@@ -67,6 +67,8 @@ type Scheduler struct {
 	lastBatchTime                time.Duration
 	// isFailing is set for each group whose last response was a refusal that a change of leader does not explain.
 	isFailing [math.MaxUint8 + 1]bool
+	// noQuorumTimes has the time of each group's last code 202.
+	noQuorumTimes [math.MaxUint8 + 1]time.Duration
 }
 
 // MakeScheduler returns an empty Scheduler.
@@ -89,8 +91,8 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 	if refused.IsSession {
 		backoff = min(backoff, maxSessionBackoff)
 	}
-	if refused.LastCode == meridianv1.Code_CODE_NO_QUORUM && refused.HasOtherGroup {
-		s.attributeRefusal(&refused)
+	if refused.LastCode == meridianv1.Code_CODE_NO_QUORUM {
+		s.attributeRefusal(&refused, now)
 	}
 	if blocking, _ := refused.getGroups(); refused.LastCode != meridianv1.Code_CODE_UNAVAILABLE {
 		s.isFailing[blocking] = true
@@ -110,12 +112,13 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 
 // attributeRefusal chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable.
 // In a group that answers, the call would be preferred at each retry.
-func (s *Scheduler) attributeRefusal(refused *Call) {
+func (s *Scheduler) attributeRefusal(refused *Call, now time.Duration) {
 	state := refused.Backlog
-	if blocking, other := refused.getGroups(); !s.isFailing[blocking] && (state.hadNoQuorum || s.isFailing[other]) {
-		state.isInOtherGroup = !state.isInOtherGroup
+	blocking, other := refused.getGroups()
+	if refused.HasOtherGroup && !s.isFailing[blocking] && (state.hadNoQuorum || s.isFailing[other]) {
+		state.isInOtherGroup, blocking = !state.isInOtherGroup, other
 	}
-	state.hadNoQuorum = true
+	state.hadNoQuorum, s.noQuorumTimes[blocking] = true, now
 }
 
 // AddSuccess takes the OtherGroup of a call that has succeeded. A rejection may come from the shard of its Group alone.

@@ -84,7 +84,7 @@ func TestOrdersOfAnUnavailableActorDoNotDelayOthersOfTheirBook(t *testing.T) {
 }
 
 func TestCallsForAnUnavailableBookOrPayeeDoNotDelayOthersOfTheirActor(t *testing.T) {
-	const unavailableTarget, availableTarget = 34, 35
+	t.Parallel()
 	for name, newRequest := range map[string]func(target uint32) *meridianv1.Request{
 		"book": func(target uint32) *meridianv1.Request {
 			return client.NewPlaceOrder(player, &meridianv1.PlaceOrder{Commodity: target})
@@ -94,39 +94,69 @@ func TestCallsForAnUnavailableBookOrPayeeDoNotDelayOthersOfTheirActor(t *testing
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInParallel(t, func(t *testing.T, tested sdk) {
-				// The client has 100 tokens for retries, and gets 4 more a second.
-				const unavailableCount, maxRefusedCount = 400, 120
-				c := startScriptedCluster(t, 1)
-				d := c.connectDriver(tested, clientOptions{})
-				// The second refusal of one call, after an answer to its actor, shows that its other shard is the unavailable one.
-				d.submitTick(newRequest(unavailableTarget), newGrant(player))
-				first := c.receiveAttempts(2)
-				first[0].sendError(codeNoQuorum)
-				retry := c.receiveAttempt()
-				first[1].sendSuccess()
-				retry.sendResponse(&meridianv1.Response{Error: &meridianv1.Error{Code: codeNoQuorum, RetryAfterMs: 60_000}})
-
-				var requests []*meridianv1.Request
-				for range unavailableCount {
-					requests = append(requests, newRequest(unavailableTarget))
-				}
-				d.submitTick(append(requests, newRequest(availableTarget), newGrant(player))...)
-				attempts := c.receiveAttempts(unavailableCount + 2)
-				for _, refused := range attempts[:unavailableCount+1] {
-					refused.sendError(codeNoQuorum)
-				}
-				attempts[unavailableCount+1].sendSuccess()
-				expectedID := attempts[unavailableCount].GetAction().RequestId
-				retry = c.receiveAttempt()
-				for refusedCount := 0; !bytes.Equal(retry.GetAction().RequestId, expectedID); refusedCount++ {
-					if refusedCount == maxRefusedCount {
-						t.Fatalf("the call for available shards was not sent again before %d calls for an unavailable one", refusedCount)
-					}
-					retry.sendError(codeNoQuorum)
-					retry = c.receiveAttempt()
-				}
-			})
+			runInParallel(t, func(t *testing.T, tested sdk) { requireNoError(t, retryBehindUnavailableTarget(t, tested, newRequest)) })
 		})
 	}
+}
+
+// retryBehindUnavailableTarget returns an error if the retry of a request for an available target waits for those for an unavailable one.
+func retryBehindUnavailableTarget(t *testing.T, tested sdk, newRequest func(target uint32) *meridianv1.Request) error {
+	// The client has 100 tokens for retries, and gets 4 more a second.
+	const unavailableTarget, availableTarget, unavailableCount, maxRefusedCount = 34, 35, 400, 120
+	c := startScriptedCluster(t, 1)
+	d := c.connectDriver(tested, clientOptions{})
+	// The second refusal of one call, after an answer to its actor, shows that its other shard is the unavailable one.
+	d.submitTick(newRequest(unavailableTarget), newGrant(player))
+	first := c.receiveAttempts(2)
+	first[0].sendError(codeNoQuorum)
+	retry := c.receiveAttempt()
+	first[1].sendSuccess()
+	retry.sendResponse(&meridianv1.Response{Error: &meridianv1.Error{Code: codeNoQuorum, RetryAfterMs: 60_000}})
+
+	var requests []*meridianv1.Request
+	for range unavailableCount {
+		requests = append(requests, newRequest(unavailableTarget))
+	}
+	d.submitTick(append(requests, newRequest(availableTarget), newGrant(player))...)
+	attempts := c.receiveAttempts(unavailableCount + 2)
+	for _, refused := range attempts[:unavailableCount+1] {
+		refused.sendError(codeNoQuorum)
+	}
+	attempts[unavailableCount+1].sendSuccess()
+	expectedID := attempts[unavailableCount].GetAction().RequestId
+	retry = c.receiveAttempt()
+	for refusedCount := 0; !bytes.Equal(retry.GetAction().RequestId, expectedID); refusedCount++ {
+		if refusedCount == maxRefusedCount {
+			return fmt.Errorf("the call for available shards was not sent again before %d calls for an unavailable one", refusedCount)
+		}
+		retry.sendError(codeNoQuorum)
+		retry = c.receiveAttempt()
+	}
+	return nil
+}
+
+func TestCallsOfAnUnavailableShardDoNotDelayThoseOfOneThatGetsNoNewCalls(t *testing.T) {
+	runInParallel(t, func(t *testing.T, tested sdk) {
+		// The client has 100 tokens for retries, and gets 4 more a second.
+		const unavailableCount, maxRefusedCount = 400, 120
+		c := startScriptedCluster(t, 1)
+		d := c.connectDriver(tested, clientOptions{})
+		// The calls of one actor alone would be limited to half of the window.
+		var requests []*meridianv1.Request
+		for index := range uint64(unavailableCount) {
+			requests = append(requests, newGrant(client.Party{Account: 100 + index%10}))
+		}
+		d.submitTick(append(requests, newGrant(player))...)
+		attempts := c.receiveAttempts(unavailableCount + 1)
+		for _, refused := range attempts[:unavailableCount] {
+			refused.sendError(codeNoQuorum)
+		}
+		attempts[unavailableCount].sendResponse(&meridianv1.Response{Error: &meridianv1.Error{Code: codeNoQuorum, RetryAfterMs: 100}})
+		for refusedCount, retry := 0, c.receiveAttempt(); retry.GetAction().Actor != player.Account; refusedCount, retry = refusedCount+1, c.receiveAttempt() {
+			if refusedCount == maxRefusedCount {
+				t.Fatalf("the player's call was not sent again before %d calls of an unavailable shard", refusedCount)
+			}
+			retry.sendError(codeNoQuorum)
+		}
+	})
 }

@@ -54,7 +54,7 @@ void RetryScheduler::Queue::remove_first_entry(std::size_t group) {
 Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) {
   Duration backoff = compute_backoff(policy_.min_backoff, policy_.max_backoff, call.result.attempt_count);
   if (call.kind == CallKind::kSession) backoff = std::min(backoff, kMaxSessionBackoff);
-  if (call.last_code == v1::CODE_NO_QUORUM && call.other_group) attribute_refusal(call);
+  if (call.last_code == v1::CODE_NO_QUORUM) attribute_refusal(call, now);
   if (call.last_code != v1::CODE_UNAVAILABLE) is_failing_[call.group % kGroupCount] = true;
   const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
   call.state = CallState::kAwaitingRetry;
@@ -64,12 +64,14 @@ Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) 
   return retry_time;
 }
 
-void RetryScheduler::attribute_refusal(Call& call) {
-  if (!is_failing_[call.group % kGroupCount] && (call.had_no_quorum || is_failing_[*call.other_group % kGroupCount])) {
+void RetryScheduler::attribute_refusal(Call& call, Time now) {
+  if (call.other_group && !is_failing_[call.group % kGroupCount] &&
+      (call.had_no_quorum || is_failing_[*call.other_group % kGroupCount])) {
     std::swap(call.group, *call.other_group);
     call.is_in_other_group = !call.is_in_other_group;
   }
   call.had_no_quorum = true;
+  no_quorum_times_[call.group % kGroupCount] = now;
 }
 
 // That includes an old call that a node's queue has refused, and any overload while the backlog lasts.
@@ -133,8 +135,9 @@ std::pair<std::size_t, RetryScheduler::Entry> RetryScheduler::find_next_entry(co
                                                                               std::size_t group_limit) const {
   const auto next = std::ranges::min_element(retries.groups, {}, [&](const auto& group) {
     const Time time = group.second.top().time;
-    return std::tuple(table_.get_deferred_count(group.first) >= group_limit, time > now || is_failing_[group.first % kGroupCount],
-                      time);
+    const bool is_secondary = time > now || is_failing_[group.first % kGroupCount];
+    return std::tuple(table_.get_deferred_count(group.first) >= group_limit, is_secondary,
+                      is_secondary ? std::max(time, no_quorum_times_[group.first % kGroupCount]) : time);
   });
   return {next->first, next->second.top()};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <cstdint>
 #include <map>
@@ -65,7 +66,7 @@ class RetryScheduler {
 
   // Chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable. In a group
   // that answers, the call would be preferred at each retry.
-  void attribute_refusal(Call& call);
+  void attribute_refusal(Call& call, Time now);
   std::size_t get_backlog_window() const;
   std::size_t get_backlog_size() const { return backlog_.entry_count + backlog_by_age_.entry_count; }
   bool is_backlog_empty() const { return get_backlog_size() + table_.get_deferred_count() == 0; }
@@ -86,6 +87,8 @@ class RetryScheduler {
   Queue free_retries_, budgeted_retries_, backlog_, backlog_by_age_;
   // Set for each group whose last response was a refusal that a change of leader does not explain.
   std::bitset<kGroupCount> is_failing_;
+  // The time of each group's last code 202. Among the failing groups, the one that has just got it goes last.
+  std::array<Time, kGroupCount> no_quorum_times_{};
   // The greatest size of the backlog since it was last empty.
   std::size_t backlog_peak_count_ = 0;
   Time last_batch_time_;

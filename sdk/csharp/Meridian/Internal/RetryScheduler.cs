@@ -52,6 +52,8 @@ namespace Meridian.Internal
         private readonly RetryQueue _freeRetries = new(null), _budgetedRetries, _backlog, _backlogByAge;
         // Set for each group whose last response was a refusal that a change of leader does not explain.
         private readonly bool[] _isFailing = new bool[Call.GroupCount];
+        // The time of each group's last code 202. Among the failing groups, the one that has just got it goes last.
+        private readonly double[] _noQuorumTimes = new double[Call.GroupCount];
         private int _backlogPeakCount;
         private double _lastBatchTime = Clock.LongAgo;
 
@@ -74,7 +76,7 @@ namespace Meridian.Internal
             if (call.Kind == CallKind.Session) backoff = Math.Min(backoff, MaxSessionBackoff);
             double retryAfter = call.LastRefusal!.Error!.RetryAfterMs, retryTime = now + Clock.AddJitter(Math.Max(backoff, retryAfter));
             _table.EndAttempt(call, CallState.AwaitingRetry);
-            if (call.LastCode == V1.Code.NoQuorum && call.OtherGroup is { } otherGroup) AttributeRefusal(call, call.IsInOtherGroup ? call.ActorGroup : otherGroup);
+            if (call.LastCode == V1.Code.NoQuorum) AttributeRefusal(call, now);
             _isFailing[call.Group % Call.GroupCount] |= call.LastCode != V1.Code.Unavailable;
             // Session calls, and the first retries after a change of leader, need no token.
             bool isFree = call.Kind == CallKind.Session || call.AttemptCount <= 2 && call.LastCode == V1.Code.Unavailable;
@@ -86,10 +88,11 @@ namespace Meridian.Internal
         /// Chooses the group in which a call of two shards waits, since code 202 does not say which of them is unavailable. In a group that
         /// answers, the call would be preferred at each retry.
         /// </summary>
-        private void AttributeRefusal(Call call, int alternativeGroup)
+        private void AttributeRefusal(Call call, double now)
         {
-            call.IsInOtherGroup ^= !_isFailing[call.Group % Call.GroupCount] && (call.HadNoQuorum || _isFailing[alternativeGroup % Call.GroupCount]);
-            call.HadNoQuorum = true;
+            call.IsInOtherGroup ^= call.OtherGroup is { } otherGroup && !_isFailing[call.Group % Call.GroupCount] &&
+                (call.HadNoQuorum || _isFailing[otherGroup % Call.GroupCount]);
+            (call.HadNoQuorum, _noQuorumTimes[call.Group % Call.GroupCount]) = (true, now);
         }
 
         /// <summary>Makes the call await a retry at <paramref name="retryTime"/>, if it belongs in the backlog.</summary>
@@ -133,7 +136,7 @@ namespace Meridian.Internal
         {
             while (_backlog.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, _isFailing, _table, int.MaxValue);
+                (int group, (double time, ulong tag, int attemptCount)) = _backlog.FindNextEntry(now, this, int.MaxValue);
                 if (now < time || _isFailing[group % Call.GroupCount]) break;
                 _backlog.RemoveFirstEntry(group);
                 if (FindWaitingCall(tag, attemptCount) is { } call) _backlogByAge.AddEntry(call, call.SubmitTime);
@@ -153,7 +156,7 @@ namespace Meridian.Internal
             bool isBacklog = retries.Budget == _backlog.Budget;
             while (retries.EntryCount > 0)
             {
-                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, _isFailing, _table, groupLimit);
+                (int group, (double time, ulong tag, int attemptCount)) = retries.FindNextEntry(now, this, groupLimit);
                 if (_table.GetDeferredCount(group) >= groupLimit) break;
                 if (FindWaitingCall(tag, attemptCount) is { } call)
                 {
@@ -188,13 +191,15 @@ namespace Meridian.Internal
             }
 
             /// <summary>A group that has <paramref name="groupLimit"/> deferred calls in flight comes last.</summary>
-            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, bool[] isFailing, CallTable table, int groupLimit)
+            public (int Group, (double Time, ulong Tag, int AttemptCount) Entry) FindNextEntry(double now, RetryScheduler owner, int groupLimit)
             {
                 (bool IsAtLimit, bool IsSecondary, double Time, int Group) next = (true, true, Clock.Never, 0);
                 foreach (var group in _groups)
                 {
                     double time = group.Value.Min.Time;
-                    (bool, bool, double, int) candidate = (table.GetDeferredCount(group.Key) >= groupLimit, time > now || isFailing[group.Key % Call.GroupCount], time, group.Key);
+                    bool isSecondary = time > now || owner._isFailing[group.Key % Call.GroupCount];
+                    if (isSecondary) time = Math.Max(time, owner._noQuorumTimes[group.Key % Call.GroupCount]);
+                    (bool, bool, double, int) candidate = (owner._table.GetDeferredCount(group.Key) >= groupLimit, isSecondary, time, group.Key);
                     if (candidate.CompareTo(next) < 0) next = candidate;
                 }
                 return (next.Group, _groups[next.Group].Min);
