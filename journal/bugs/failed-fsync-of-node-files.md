@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Tests.** `TestFailedSyncOfTheCacheStopsTheNode`, `TestFailedSyncOfTheLineagesStopsTheNode`.
+
+## The sync before a deleted file's truncation
+
+Another independent tester (a model) failed that sync of a directory with EIO, a second after a merge. The node went on and logged nothing. No loss followed in its runs.
+The release of deleted files lies below the layer that applies the policy for disk errors, and took the error only as a reason not to truncate. It now syncs through that layer, and the tester's node exits.
+`TestFailedSyncBeforeATruncationIsReported` fails without that.

@@ -287,11 +287,12 @@ func (p *process) openCore() (err error) {
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archiver.Archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	writeback := pacing.NewWritebackFS()
 	deletions := pacing.NewDeletionFS(writeback)
-	go deletions.ReleaseFiles()
 	hostDirectory := filepath.Join(p.config.DataDirectory, hostDirectoryName)
-	files := p.startDeferredFS(&diskio.CheckedFS{
+	checked := &diskio.CheckedFS{
 		FS: deletions, ReplicasDirectory: replica.GetReplicasPath(hostDirectory), ExportsDirectory: replica.GetExportsPath(hostDirectory), OnFailure: p.fail,
-	})
+	}
+	go deletions.ReleaseFiles(checked)
+	files := p.startDeferredFS(checked)
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,

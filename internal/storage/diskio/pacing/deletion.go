@@ -37,6 +37,8 @@ const (
 // open until its turn, and is then truncated in steps. The kernel frees it if the process ends first.
 type DeletionFS struct {
 	vfs.FS
+	// checkedFS syncs the directories of the deleted files.
+	checkedFS    vfs.FS
 	isDiskSlow   func() bool
 	deferred     chan deletedFile
 	backlogBytes atomic.Int64
@@ -50,7 +52,7 @@ type deletedFile struct {
 
 // NewDeletionFS returns a file system whose owner calls ReleaseFiles.
 func NewDeletionFS(files *WritebackFS) *DeletionFS {
-	return &DeletionFS{FS: files, isDiskSlow: files.IsDiskSlow, deferred: make(chan deletedFile, maxDeferredFileCount)}
+	return &DeletionFS{FS: files, checkedFS: files, isDiskSlow: files.IsDiskSlow, deferred: make(chan deletedFile, maxDeferredFileCount)}
 }
 
 // Remove implements vfs.FS.
@@ -101,8 +103,10 @@ func (d *DeletionFS) releaseFile(file deletedFile) {
 	d.backlogBytes.Add(-file.sizeBytes)
 }
 
-// ReleaseFiles frees the deleted files for the life of the process.
-func (d *DeletionFS) ReleaseFiles() {
+// ReleaseFiles frees the deleted files for the life of the process. checkedFS is the file system above d that applies the
+// policy for disk errors: the kernel may report a failed sync of a directory only once.
+func (d *DeletionFS) ReleaseFiles(checkedFS vfs.FS) {
+	d.checkedFS = checkedFS
 	for {
 		d.releaseNextFile(time.Sleep)
 	}
@@ -133,7 +137,7 @@ func (d *DeletionFS) prepareTruncation(file deletedFile, sleep func(time.Duratio
 	}
 	// The removal is durable once the nearest remaining directory is synced.
 	for path := file.Name(); path != filepath.Dir(path); path = filepath.Dir(path) {
-		if err := wal.SyncDirectory(d.FS, filepath.Dir(path)); !errors.Is(err, fs.ErrNotExist) {
+		if err := wal.SyncDirectory(d.checkedFS, filepath.Dir(path)); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil
 		}
 	}
