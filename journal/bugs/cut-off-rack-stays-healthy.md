@@ -30,6 +30,9 @@ for the 15 s observed: the search for a detour reached another rack only now and
 before the last answer is too old. The rule also applies only above 64 nodes. The tester's case then passed, and the cut-off machine was noticed as fast as before. Requiring every known peer of another rack to be unreachable was rejected: those
 may be just the two dead ones.
 
+**Two lost racks of five.** Another such tester killed two racks among 70 nodes. The eight probed nodes were all in those, so five survivors failed nearly every health check for 30 s. 57a4dd7e failed one of two such runs too.
+The probes now spread over all other racks: `TestNodeIsNeverIsolatedByTheLossOfTwoRacksOfFive`. In two runs of the tester's case at a load average of 130, survivors still failed up to 13 of 114 checks.
+
 **Cost.** While links to two other racks are overdue, each tick of 50 ms looks up the racks of the peers, and a node with no other contact there dials up to eight nodes and probes them twice a second.
 If those dials take over 200 ms, it fails health checks until one answers.
 

@@ -10,7 +10,7 @@ import (
 const (
 	// maxUnrelayedNodeCount is the size up to which a cluster has no relays, and a node's peers represent it.
 	maxUnrelayedNodeCount = 64
-	// A node probes up to witnessCount nodes of other racks, of which at most half are in one.
+	// A node probes up to witnessCount nodes of other racks, spread evenly over those.
 	witnessCount = 8
 )
 
@@ -50,9 +50,13 @@ func (n *Network) checkOtherRacks(monitored []*peer, now time.Duration) (isCutOf
 func (n *Network) probeWitnesses(members []platform.NodeID, ownRack string, now time.Duration) {
 	ownIndex, _ := slices.BinarySearch(members, n.self)
 	probeCount, rackCounts := 0, map[string]int{}
+	for _, member := range members {
+		rackCounts[n.GetRack(member)] = 0
+	}
+	maxRackCount := max(1, witnessCount/max(2, len(rackCounts)-1))
 	for offset := 0; offset < len(members) && probeCount < witnessCount; offset++ {
 		member := members[(ownIndex+offset)%len(members)]
-		if rack := n.GetRack(member); rack != ownRack && rackCounts[rack] < witnessCount/2 {
+		if rack := n.GetRack(member); rack != ownRack && rackCounts[rack] < maxRackCount {
 			probeCount, rackCounts[rack] = probeCount+1, rackCounts[rack]+1
 			n.getPeer(member).offerAsRelay(now)
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,24 @@ func TestNodeIsNeverIsolatedByTheLossOfTwoNodesOfOtherRacks(t *testing.T) {
 	}
 }
 
+// The lost racks have the nodes that node 1 uses, and those that follow it by their IDs. One shard has no replica in them.
+func TestNodeIsNeverIsolatedByTheLossOfTwoRacksOfFive(t *testing.T) {
+	lost := append(listMachine(1)[:machineNodeCount-1], listMachine(2)[0])
+	getRack := func(node platform.NodeID) string {
+		switch {
+		case node <= machineNodeCount:
+			return "own"
+		case slices.Contains(lost, node):
+			return fmt.Sprint("lost", min(1, (node-machineNodeCount)/(machineNodeCount/2)))
+		default:
+			return fmt.Sprint("intact", node%2)
+		}
+	}
+	if _, wasIsolated := runCutOfRacks(t, lost, getRack, 15*time.Second); wasIsolated {
+		t.Error("node 1 was isolated although three racks and a shard with all its replicas remain")
+	}
+}
+
 const machineNodeCount, maxIsolationDelay = 24, 500 * time.Millisecond
 
 func listMachine(index platform.NodeID) (nodes []platform.NodeID) {
@@ -54,6 +73,10 @@ func listMachine(index platform.NodeID) (nodes []platform.NodeID) {
 // runCut cuts off nodes of three machines, the first of which is alone in its rack. It reports whether node 1 counts
 // itself as isolated after duration, and whether it did at any time before.
 func runCut(t *testing.T, nodes []platform.NodeID, rackCount platform.NodeID, duration time.Duration) (isIsolated, wasIsolated bool) {
+	return runCutOfRacks(t, nodes, func(node platform.NodeID) string { return fmt.Sprint(min((node-1)/machineNodeCount, rackCount-1)) }, duration)
+}
+
+func runCutOfRacks(t *testing.T, nodes []platform.NodeID, getRack func(platform.NodeID) string, duration time.Duration) (isIsolated, wasIsolated bool) {
 	simulated, networks := environment.New(1), map[platform.NodeID]*detour.Network{}
 	var members []platform.NodeID
 	var shards []*meridianv1.GroupRecord
@@ -63,7 +86,7 @@ func runCut(t *testing.T, nodes []platform.NodeID, rackCount platform.NodeID, du
 	for _, id := range members {
 		process := simulated.AddNode(id).Start()
 		network := detour.NewNetwork(id, process, process, slog.New(slog.DiscardHandler))
-		network.GetRack = func(node platform.NodeID) string { return fmt.Sprint(min((node-1)/machineNodeCount, rackCount-1)) }
+		network.GetRack = getRack
 		network.SetMembers(members)
 		network.Handle(platform.ServiceCall, func(source platform.NodeID, frame []byte) { network.Send(source, platform.ServiceReply, frame) })
 		networks[id] = network
