@@ -73,13 +73,8 @@ func (c configuration) supersedes(other configuration) bool {
 
 // provesObsolete is present.supersedes(other), unless either may have resumed without a branch, from disks before cluster version 5.
 func (h *Host) provesObsolete(present, other configuration) bool {
-	return present.supersedes(other) && h.haveLoggedBranches(present, other)
-}
-
-// haveLoggedBranches reports whether the histories of first and second have logged a branch at each recovery since they could have forked.
-func (h *Host) haveLoggedBranches(first, second configuration) bool {
 	topology := h.options.Topology
-	return first.countSharedBranches(second) > 0 || topology == nil || topology.HasAlwaysLoggedBranches()
+	return present.supersedes(other) && (present.countSharedBranches(other) > 0 || topology == nil || topology.HasAlwaysLoggedBranches())
 }
 
 // isNewerThan compares the indexes, unless one of the configurations supersedes the other.

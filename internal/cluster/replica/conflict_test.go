@@ -224,20 +224,22 @@ func TestLeaderlessVoterOutlastsARemovalByAHistoryWithoutBranches(t *testing.T) 
 	if clusterversion.Oldest >= clusterversion.Version5 {
 		t.Skip("this binary does not run at an earlier version")
 	}
-	for _, hasRebooted := range []bool{false, true} {
+	for scenario := range 4 {
+		// In a later cluster, two shards that both histories have created have no branches.
+		hasRebooted, predatesBranches := scenario%2 == 1, scenario < 2
 		c, present, _ := restoreFormerVoters(t, 1, 5, 1, 4, 5)
 		for _, n := range c.nodes {
-			n.topology = fixedTopology{nodeCount: len(c.nodes), predatesBranches: true}
+			n.topology = fixedTopology{nodeCount: len(c.nodes), predatesBranches: predatesBranches}
 		}
 		c.startNodes(c.nodes[:3]...)
 		_, obsolete := c.moveObsoleteHistory()
 		for _, n := range present[1:] {
-			if n.topology = (fixedTopology{nodeCount: 5, isActive: true, predatesBranches: true}); hasRebooted {
+			if n.topology = (fixedTopology{nodeCount: 5, isActive: true, predatesBranches: predatesBranches}); hasRebooted {
 				c.cutPower(n)
 			}
 			c.startNodes(n)
 			if c.RunFor(10 * time.Second); n.getStatus().Replica == 0 {
-				t.Fatalf("rebooted %t: node %d has deleted its replica of the present history", hasRebooted, n.ID())
+				t.Fatalf("scenario %d: node %d has deleted its replica of the present history", scenario, n.ID())
 			}
 			n.Kill()
 		}

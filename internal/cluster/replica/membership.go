@@ -388,6 +388,7 @@ func (g *group) handleRemoval(settled configuration) {
 	case g.phase.runsRaft() && g.leader != 0 && known.hasVoter(g.replica) && !slices.Contains(known.leaving, g.replica):
 		g.challengeConfiguration(settled)
 	case g.mayBeRemovedByAnotherHistory(settled):
+		g.logIgnoredRemoval(settled)
 	default:
 		g.remove()
 	}

@@ -102,20 +102,29 @@ func (g *group) mayBeObsolete() bool {
 	return g.hasPendingChallenge() || w.recordedIndex > g.configuration.index && g.host.now < w.recordedTime+recordedChangeTimeout
 }
 
-// mayBeRemovedByAnotherHistory reports whether a voter must keep its replica, although settled has a higher index and lacks it. Without
-// branches, only a leader can tell whether settled is of its own history. So the voter waits while it could still elect one, with the voters
-// that the topology has in the group and settled has not. If it only lags, the topology soon names none of them.
+// mayBeRemovedByAnotherHistory reports whether a voter must keep its replica, although settled has a higher index and lacks it. Without a
+// shared branch, settled may be of a fork from before cluster version 5, or of a shard that another history has created with the same ID.
+// Only a leader can tell. So the voter waits while it could still elect one, with the voters that the topology has in the group and
+// settled has not. If it only lags, the topology soon names none of them.
 //
 // A configuration that is only an index is the word of the node's own topology.
 func (g *group) mayBeRemovedByAnotherHistory(settled configuration) bool {
-	own := g.configuration
-	if len(settled.voters) == 0 || len(own.voters) < 2 || !own.hasVoter(g.replica) || g.host.haveLoggedBranches(own, settled) {
+	own, topology := g.configuration, g.host.options.Topology
+	if topology == nil || len(settled.voters) == 0 || len(own.voters) < 2 || !own.hasVoter(g.replica) || own.countSharedBranches(settled) > 0 {
 		return false
 	}
-	possibleNodes, settledNodes := g.host.options.Topology.ListPossibleVoters(g.id), settled.listNodes()
+	possibleNodes, settledNodes := topology.ListPossibleVoters(g.id), settled.listNodes()
 	return own.hasQuorum(func(id ID) bool {
 		return id == g.replica || slices.Contains(possibleNodes, id.Node()) && !slices.Contains(settledNodes, id.Node())
 	})
+}
+
+func (g *group) logIgnoredRemoval(settled configuration) {
+	if g.witnesses.ignoredRemovalIndex != settled.index {
+		g.witnesses.ignoredRemovalIndex = settled.index
+		g.logger.Warn("keeping the replica, although other nodes have this group without it; if the group then does not settle, they may run "+
+			"another history: erase no data directory, and see \"Two histories\" in docs/operations.md", "nodes", g.configuration.listNodes(), "other_nodes", settled.listNodes())
+	}
 }
 
 // admitSender reports whether the library should get the Raft message m. Such a message does not name its history, and a replica can be a

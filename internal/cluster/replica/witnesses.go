@@ -62,6 +62,8 @@ type witnessState struct {
 	lastQueryTime time.Duration
 	// recoveredConfigurationIndex is that of the newest configuration that this process's last recovery knew to be committed, or 0.
 	recoveredConfigurationIndex uint64
+	// ignoredRemovalIndex is that of the last configuration for which logIgnoredRemoval has logged.
+	ignoredRemovalIndex uint64
 }
 
 func (h *Host) getRecordedIndex(group GroupID) uint64 {
