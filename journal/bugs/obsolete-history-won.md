@@ -51,7 +51,7 @@ Both deleted their replicas and took its snapshots: the balance was 263,000 in p
 
 **Cause.** Without branches, only a leader can test a configuration with a higher index. A replica without one took it for its own removal.
 
-**Fix.** Unless branches identify both histories, a voter ignores a peer's removal while it could still form a quorum, with those of its voters that its topology has in the group and the removal has not. Once they run, their leader finds the conflict.
+**Fix.** Unless the two configurations share a branch, a voter ignores a peer's removal while it could still form a quorum, with those of its voters that its topology has in the group and the removal has not. Once they run, their leader finds the conflict.
 The same schedule then stopped both histories, and after the documented steps the balance was 1,020.
 
 | Option | Result |
@@ -60,11 +60,29 @@ The same schedule then stopped both histories, and after the documented steps th
 | Ask the other voters to confirm the removal | Rejected. One that is dead would block the node's next replica, which may be the replacement of that very voter |
 | Compare the topology with the removal (chosen) | No message and no state. A voter that only lags has no quorum left, since its peers are in the removal or have left the group |
 
-**Cost.** None in a cluster that was created at version 5 or later. In an earlier one, a removed voter may keep its replica until its node has heard from the topology's leader.
+The rule first applied only to clusters from before version 5. An independent tester (a model) then lost a shard in a later one: both histories had split a shard, and a split's child has no branch.
+The old disks ran 57a4dd7e, which does not exit for that, and moved their shard 2 to the real nodes. Those deleted theirs, and half the accounts read 51,000 in place of 1,020.
+With the rule for every cluster, the tester's schedule deletes nothing, and reads 1,020 once the old disks are stopped and the real ones confirmed.
+
+**Cost.** A removed voter may keep its replica until its node has heard from the topology's leader.
 Two removed voters that are both placed in the group again, before either has seen a topology without itself, would wait for each other until one is drained. That is by reading, and needs a growth to five replicas.
-Three successive deaths in such a cluster were repaired as fast as before.
+Three successive deaths in a cluster without branches were repaired as fast as before.
 
 **Tests.** `TestLeaderlessVoterOutlastsARemovalByAHistoryWithoutBranches`, and `TestLaggingVoterOfAHistoryWithoutBranchesDeletesItself` for the ordinary removal.
+
+### Admitted nodes hid the fork
+
+**Found by** an independent tester (a model), on real processes. The old disks admitted three nodes, which got the IDs of the real voters. After contact, either both histories went on without a warning, or all real voters exited as superseded, with advice to erase them.
+
+**Cause.** The transport judged a peer by its ID and lineage, before any branch was compared. It took two nodes with one ID for an original and its copy.
+
+**Fix.** A node's certificate has a digest of its join key. A peer whose topology has another key refuses it before the lineages see it, and has both sides compare topologies at their client addresses.
+It also tells the other nodes of its own history, since no present node knows the addresses of those that an obsolete one has admitted. In a conflict the replicas cannot meet, so the shards stop as after a split.
+Admitting the peer for topology messages alone was rejected: every table of a node, and each frame on a detour, names a peer only by its ID.
+
+With two or three admitted nodes, those exited and all others read 1,020. Three schedules with images of stopped machines ended with the obsolete side or both stopped, and with 1,020 after the documented steps.
+
+**Cost.** One hash for each handshake, and one field in a request, which earlier releases ignore. **Tests.** `TestNodeThatAnObsoleteHistoryHasAdmittedEndsInPlaceOfThePresentOne`, on real processes, and `TestConflictingTopologyWithAReusedNodeIDStopsTheShards`.
 
 ### The warning outlasted the other history
 
@@ -73,7 +91,7 @@ on six processes the warning ended at once, in place of after 60 s. A node that 
 
 ## What remains
 
-Neither case is fixed. Each has a test that is expected to fail.
+The first two cases have tests that are expected to fail.
 
 **An obsolete replica that has committed an abandoned change, but not yet its branch,** looks like a history that never resumed. If it meets a real one that had rebooted before its move, it wins, and the loser's files are kept.
 A first test could not reach that state, because one append carries the change and the branch. `TestLimitObsoleteReplicaWinsBeforeItsBranchCommits` also needs several MiB of uncommitted entries after the change, and the loss of the replica's peers between two appends.
@@ -84,6 +102,11 @@ But no branch follows if it has rejoined a running group, and it would then be n
 **Two topologies that are both at version 4 mix**: `TestLimitTopologiesAtClusterVersion4Mix`. The real nodes can then take the obsolete placements, and delete their replicas on that word.
 Version 4 stores and sends nothing that differs between a fork and a later version of the same history, and its formats are fixed by 3ff4562. Refusing a higher version would strand every node that has lagged.
 `finalize-upgrade` ends the case, also for images from before it: a topology ignores one of a lower cluster version.
+
+**Old disks that run an earlier release** lack these fixes. In the tester's schedule with 57a4dd7e, the obsolete shard 2 still leads after contact, and the status shows it as the shard, on drained nodes. The real replicas wait and log a warning.
+No real node has proof of that fork, and the other side cannot be changed. Such nodes also still take a real node for a copy of one that they have admitted. Neither has a test in the project.
+
+By reading, a frame on a detour has no certificate, so an admitted node that still runs could supersede the real one through a relay that is connected to both.
 
 ## No rule prevents the fork itself
 

@@ -92,8 +92,10 @@ type PeerAddresses struct {
 	TopologyChanges *Topology `protobuf:"bytes,3,opt,name=topology_changes,json=topologyChanges,proto3" json:"topology_changes,omitempty"`
 	// In a request, says that topology_changes needs no credentials. Such changes must not be merged.
 	OmitsCredentials bool `protobuf:"varint,4,opt,name=omits_credentials,json=omitsCredentials,proto3" json:"omits_credentials,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a request, the client address of a node that has another history, with whose topology the receiver should compare its own.
+	OtherHistoryAddress string `protobuf:"bytes,5,opt,name=other_history_address,json=otherHistoryAddress,proto3" json:"other_history_address,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerAddresses) Reset() {
@@ -152,6 +154,13 @@ func (x *PeerAddresses) GetOmitsCredentials() bool {
 		return x.OmitsCredentials
 	}
 	return false
+}
+
+func (x *PeerAddresses) GetOtherHistoryAddress() string {
+	if x != nil {
+		return x.OtherHistoryAddress
+	}
+	return ""
 }
 
 type PeerAddress struct {
@@ -1873,12 +1882,13 @@ var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\xe1\x01\n" +
+	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\x95\x02\n" +
 	"\rPeerAddresses\x126\n" +
 	"\taddresses\x18\x01 \x03(\v2\x18.meridian.v1.PeerAddressR\taddresses\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12@\n" +
 	"\x10topology_changes\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\x0ftopologyChanges\x12+\n" +
-	"\x11omits_credentials\x18\x04 \x01(\bR\x10omitsCredentials\"R\n" +
+	"\x11omits_credentials\x18\x04 \x01(\bR\x10omitsCredentials\x122\n" +
+	"\x15other_history_address\x18\x05 \x01(\tR\x13otherHistoryAddress\"R\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x15\n" +

@@ -28,6 +28,7 @@ func (m *PeerAddresses) CloneVT() *PeerAddresses {
 	r.TopologyVersion = m.TopologyVersion
 	r.TopologyChanges = m.TopologyChanges.CloneVT()
 	r.OmitsCredentials = m.OmitsCredentials
+	r.OtherHistoryAddress = m.OtherHistoryAddress
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]*PeerAddress, len(rhs))
 		for k, v := range rhs {
@@ -670,6 +671,9 @@ func (this *PeerAddresses) EqualVT(that *PeerAddresses) bool {
 		return false
 	}
 	if this.OmitsCredentials != that.OmitsCredentials {
+		return false
+	}
+	if this.OtherHistoryAddress != that.OtherHistoryAddress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1501,6 +1505,13 @@ func (m *PeerAddresses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherHistoryAddress) > 0 {
+		i -= len(m.OtherHistoryAddress)
+		copy(dAtA[i:], m.OtherHistoryAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherHistoryAddress)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.OmitsCredentials {
 		i--
@@ -3122,6 +3133,10 @@ func (m *PeerAddresses) SizeVT() (n int) {
 	if m.OmitsCredentials {
 		n += 2
 	}
+	l = len(m.OtherHistoryAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3836,6 +3851,38 @@ func (m *PeerAddresses) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsCredentials = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherHistoryAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherHistoryAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,3 +147,19 @@ func TestWarningOfAnotherTopologyEndsWithItsNodes(t *testing.T) {
 		t.Errorf("warnings %q, expected none of the other topology", status.Warnings)
 	}
 }
+
+// Each history has admitted a node 4, and neither is obsolete by its branches. Only the present one has moved the topology group.
+func TestConflictingTopologyWithAReusedNodeIDStopsTheShards(t *testing.T) {
+	c := forkAfterAPowerLoss(t, 0)
+	present := c.nodes[6].agent.State()
+	_, err := c.sendRequest(0, newJoinRequest(newLocation(9, 3), 9))
+	c.check(err)
+	c.RunFor(time.Second)
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].agent.CompareTopology(present.GetChanges(0))
+	}
+	c.RunFor(2 * time.Second)
+	if status := c.getStatus(); status.Available || !hasWarning(status, "nodes [4] have another history") || !hasWarning(status, "nodes [1 2 3] have stopped replicas") {
+		t.Errorf("status %v, expected stopped shards and the warnings of two histories", status)
+	}
+}

@@ -21,6 +21,8 @@ type Authority struct {
 	GetTime func() time.Time
 	// FormationID is that of the node's topology, or "" before the cluster has formed. The node's certificate names it. It is not stored.
 	FormationID string
+	// JoinDigest is the node's topology.State.GetJoinDigest. The node's certificate names it. It is not stored.
+	JoinDigest string
 
 	clusterID string
 	// ring is shared with the copies of the Authority.

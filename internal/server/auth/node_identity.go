@@ -22,6 +22,7 @@ const (
 	nodeNameFormat = "node-%d"
 	// A node's certificate has its client address in this query parameter of its URI.
 	clientAddressParameter = "address"
+	joinDigestParameter    = "join"
 )
 
 // NodeIdentity is a node's certificate. A node issues itself a new one at each start and never stores it.
@@ -54,7 +55,8 @@ func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*N
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 	}
 	if len(hosts) > 0 {
-		template.URIs = []*url.URL{{Scheme: "meridian", Opaque: "node", RawQuery: url.Values{clientAddressParameter: hosts[:1]}.Encode()}}
+		parameters := url.Values{clientAddressParameter: hosts[:1], joinDigestParameter: {a.JoinDigest}}
+		template.URIs = []*url.URL{{Scheme: "meridian", Opaque: "node", RawQuery: parameters.Encode()}}
 	}
 	for _, host := range hosts {
 		if hostOnly, _, err := net.SplitHostPort(host); err == nil {
@@ -158,10 +160,19 @@ func (a *Authority) IdentifyPeer(state tls.ConnectionState) (platform.NodeID, er
 
 // GetPeerClientAddress returns the client address in the verified certificate of a node, or "".
 func GetPeerClientAddress(state tls.ConnectionState) string {
+	return getPeerParameter(state, clientAddressParameter)
+}
+
+// GetPeerJoinDigest returns the Authority.JoinDigest in the verified certificate of a node. It is "" for an earlier release.
+func GetPeerJoinDigest(state tls.ConnectionState) string {
+	return getPeerParameter(state, joinDigestParameter)
+}
+
+func getPeerParameter(state tls.ConnectionState, name string) string {
 	if len(state.VerifiedChains) == 0 || len(state.VerifiedChains[0][0].URIs) == 0 {
 		return ""
 	}
-	return state.VerifiedChains[0][0].URIs[0].Query().Get(clientAddressParameter)
+	return state.VerifiedChains[0][0].URIs[0].Query().Get(name)
 }
 
 // GetPeerNodeID returns the node at the other end of a connection whose handshake is complete.

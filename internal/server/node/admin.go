@@ -33,6 +33,7 @@ type adminService struct {
 	// awaitTime returns nil once authority.GetTime may be trusted.
 	awaitTime func(context.Context) error
 	addresses *addressBook
+	histories *historyComparer
 }
 
 // awaitResult calls start and waits for its callback or for the end of ctx.

@@ -246,5 +246,8 @@ func (p *process) identifyPeer(state tls.ConnectionState) (platform.NodeID, erro
 				"address", auth.GetPeerClientAddress(state), "error", err)
 		}
 	}
-	return node, err
+	if err != nil {
+		return node, err
+	}
+	return node, p.histories.checkPeer(node, state)
 }

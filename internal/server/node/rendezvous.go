@@ -86,7 +86,9 @@ func (s *adminService) ExchangePeerAddresses(ctx context.Context, request *merid
 		}
 		return s.addresses.list(), nil
 	}
-	s.addresses.merge(request)
+	if s.addresses.merge(request); request.OtherHistoryAddress != "" {
+		s.histories.compareHistory(request.OtherHistoryAddress)
+	}
 	response := s.addresses.list()
 	if state := s.agent.State(); state.Version > request.TopologyVersion {
 		response.TopologyChanges = state.GetChanges(request.TopologyVersion)

@@ -68,6 +68,7 @@ type process struct {
 	transport      *transport.Transport
 	lineages       *lineage.Registry
 	addresses      *addressBook
+	histories      *historyComparer
 	addressChecker addressChecker
 	// positions is nil on a system without shared memory.
 	positions *replica.SharedPositionStore
@@ -227,6 +228,8 @@ func (p *process) listCertificateHosts() []string {
 
 func (p *process) start(ctx context.Context) error {
 	nodeID := platform.NodeID(p.identity.Node)
+	p.authority.JoinDigest = topology.State{Topology: p.identity.Topology}.GetJoinDigest(p.identity.Node)
+	p.histories = &historyComparer{process: p, ctx: ctx, lookup: p.newSeedLookup()}
 	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.listCertificateHosts()...)
 	if err != nil {
 		return err
@@ -258,6 +261,7 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.openCore(); err != nil {
 		return err
 	}
+	p.histories.agent.Store(p.core.Agent())
 	p.authority.GetTime, p.verifier.GetTimeBounds, p.verifier.AwaitTime = p.core.getTime, p.core.getTimeBounds, p.awaitTime
 	p.addresses = &addressBook{
 		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),

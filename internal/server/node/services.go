@@ -35,7 +35,7 @@ func (p *process) openGateway(config *tls.Config) {
 	})
 	admin := &adminService{
 		queries: queries, agent: p.core.Agent(), authority: p.authority, clock: p.core.Clock(),
-		awaitTime: p.awaitTime, addresses: p.addresses,
+		awaitTime: p.awaitTime, addresses: p.addresses, histories: p.histories,
 	}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
