@@ -43,9 +43,7 @@ func (t *trace) visitCorrectableHoldings(visit func(held Holding, account uint64
 func (t *trace) listDeferrals() []Deferral {
 	var deferrals []Deferral
 	for _, minted := range t.deferredMoney {
-		if t.hasLegacyCorrection(uint64(minted.Account), minted.timestamp) {
-			minted.Reason = "what was charged back earlier is not returned; " + minted.Reason
-		}
+		minted.Reason = t.describeLegacyChargeback(minted.timestamp) + minted.Reason
 		deferrals = append(deferrals, minted.Deferral)
 	}
 	t.visitHoldings(func(held Holding, account uint64, itemType uint32, units *holding) {
@@ -65,6 +63,9 @@ func (t *trace) listDeferrals() []Deferral {
 	}
 	for _, source := range t.origins {
 		if reason := cmp.Or(source.deferralReason, source.catalogReason); source.craft != nil && reason != "" {
+			if len(source.craft.mintedMoney) > 0 {
+				reason = t.describeLegacyChargeback(source.craft.position.timestamp) + reason
+			}
 			deferrals = source.craft.appendDeferrals(deferrals, reason, source.undoneQuantity.Sign() != 0)
 		}
 	}

@@ -12,9 +12,15 @@ import (
 // A deferral means that nothing more is done. What a correction with the same selection has done to units or money that are deferred
 // now, by later rules or for another ticket, is retained: the plan neither mints them again nor takes back what was returned for them.
 
-// hasLegacyCorrection reports whether a plan with rule version 0 and the same selection, from timestamp or later, has corrected account.
-func (t *trace) hasLegacyCorrection(account uint64, timestamp int64) bool {
-	return t.corrections[account] != nil && t.corrections[account].legacyPlanTimestamp >= timestamp
+// describeLegacyChargeback returns the start of the reason for deferred money that was minted at timestamp. It is empty unless a plan with
+// rule version 0 and the same selection has followed, which may have charged the money back without any net change of its wallet.
+func (t *trace) describeLegacyChargeback(timestamp int64) string {
+	for planTimestamp := range t.legacyPlanTimestamps {
+		if planTimestamp >= timestamp {
+			return "what was charged back earlier is not returned; "
+		}
+	}
+	return ""
 }
 
 // retainCorrectedUnits repeats the last pass with the retained corrections. No rule covers their past, so the entries stay

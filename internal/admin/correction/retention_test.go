@@ -79,7 +79,7 @@ func checkPossiblyPaidChargebackIsDeferred(c *testCase) {
 func checkEvenVendorSaleStaysReversed(c *testCase) {
 	c.sellDeferredOre(300)
 	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 300).Request())
-	c.expectUndecidedAmounts()
+	c.expectDeferrals(1, "charged back earlier is not returned")
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
