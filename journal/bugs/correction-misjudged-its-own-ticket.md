@@ -8,7 +8,7 @@
 
 **Cause.** The ticket's selection was compared only with the registrations in the feed from `--since` on. The listing of the earlier ones skipped the ticket itself, and ran only if units were divided or crafted.
 
-**Fix.** Each `plan` and `apply` lists the earlier registrations, and compares the ticket's last one. A new ticket corrects the relapse. The tester's script expected that to be refused too, and fails only for this reason.
+**Fix.** Each `plan` and `apply` lists the earlier registrations, and compares the ticket's last one. A new ticket corrects the relapse.
 
 **Cost.** That listing, also for the simplest incident. It reads the reserved account's history, in the archive too.
 

@@ -50,9 +50,12 @@ If nothing shows that a change was lowered, a shortfall is attributed to the cov
 | Take any craft for possibly shared once another ticket exists, and any account without a record for possibly unapplied | Built first. It left an amount undecided in 9 of 45 histories without a short wallet |
 | **Only a craft that the other ticket claims, and only an account whose step need not have been empty** | Chosen. 1 of those 45, and 6 of the 15 with short wallets |
 
+That tester's fuzzer then broke one bound, in 1 of 550 histories: the old `apply` traced again, so its change can include a sale that follows its plan. A transaction between the plan and its last correction now counts as possible.
+
 **Cost.** One pass over the origins for each plan that 57a4dd7e has applied with the same flags, and none otherwise. About 60 bytes for each transfer and each selected mint of money.
 An undecided amount stays listed after an operator has settled it. Units that were consumed before the earlier plan still count in the upper bounds, so some listed ranges are wider than the history requires.
 
-**Tests.** `TestFurtherPlansOfALegacyTicket`, of whose ten cases nine fail on 6e3d0781. The tenth guards the restorations that the old code retained. The cases of `reapply_test.go` are unchanged.
-The differential test is outside the project, since it needs the binary of 57a4dd7e. That applies random fair histories, once, twice or with emptied wallets, and both releases plan again.
-The new step and its range must contain the old release's step, less what a wallet lacked, and no player may lose clean wealth.
+**Tests.** `TestFurtherPlansOfALegacyTicket`, all of whose cases fail without their fix, except the one that guards the restorations that the old code retained. The cases of `reapply_test.go` are unchanged.
+The differential test is outside the project, since it needs the binary of 57a4dd7e. That applies random fair histories, once, twice, with emptied wallets, with edited steps or after further play, and both releases plan again.
+In the first three forms, the new step and its range must contain the old release's step, less what a wallet lacked. No player may lose or gain wealth beyond the listed ranges and what the old release left due.
+The oracle first failed 8 of 300 histories for a loss that 57a4dd7e itself causes: it takes a vendor's selected payment, and returns no goods. It now allows that, and the deferral says that the money may have been taken.

@@ -197,7 +197,7 @@ func (t *trace) recordLegacyCorrection(applied *accountCorrections, record *meri
 		return
 	}
 	// The first transactions of a large step have only burns.
-	if t.legacyPlanTimestamps[stored.PlanTimestamp] = true; stored.IsLast || hasEffect(record, moneyBurned) || slices.ContainsFunc(record.Effects, isMint) {
+	if t.legacyApplyTimestamps[stored.PlanTimestamp] = record.Timestamp; stored.IsLast || hasEffect(record, moneyBurned) || slices.ContainsFunc(record.Effects, isMint) {
 		applied.legacyPlanTimestamp = max(applied.legacyPlanTimestamp, stored.PlanTimestamp)
 	}
 }

@@ -97,9 +97,10 @@ func (u *legacyUnits) inheritDeferrals(earlier *legacyUnits) {
 // legacyPlan has the bounds of what the plan of rule version 0 with timestamp, and the ticket's earlier ones, have found due together.
 type legacyPlan struct {
 	*reversal
-	timestamp int64
-	units     map[*origin]*legacyUnits
-	parts     map[accountChangeKey]*legacyParts
+	// Its apply traced again, and did the lesser of each step and of what was due then. So it may have included transactions up to applyTimestamp.
+	timestamp, applyTimestamp int64
+	units                     map[*origin]*legacyUnits
+	parts                     map[accountChangeKey]*legacyParts
 	// inputs awaits the attributes of its items.
 	inputs []legacyInput
 }
@@ -112,7 +113,7 @@ type legacyInput struct {
 
 // computeLegacyPlan needs the undone quantities of the last pass of r.
 func (r *reversal) computeLegacyPlan(ctx context.Context, timestamp int64) (*legacyPlan, error) {
-	p := &legacyPlan{reversal: r, timestamp: timestamp, units: map[*origin]*legacyUnits{}, parts: map[accountChangeKey]*legacyParts{}}
+	p := &legacyPlan{reversal: r, timestamp: timestamp, applyTimestamp: r.legacyApplyTimestamps[timestamp], units: map[*origin]*legacyUnits{}, parts: map[accountChangeKey]*legacyParts{}}
 	for _, source := range r.origins {
 		p.markDeferrals(source)
 	}
@@ -130,11 +131,9 @@ func (r *reversal) computeLegacyPlan(ctx context.Context, timestamp int64) (*leg
 		}
 	}
 	for _, minted := range r.selectedMints {
-		if minted.timestamp <= timestamp {
-			isDeferred := minted.isDeferred || minted.craftOrigin != nil && r.isDeferredCraft(minted.craftOrigin)
-			amount := new(big.Int).Neg(minted.amount)
-			getOrCreate(p.parts, minted.getChangeKey()).addPart(isDeferred, amount, amount)
-		}
+		isDeferred := minted.isDeferred || minted.craftOrigin != nil && r.isDeferredCraft(minted.craftOrigin)
+		amount := new(big.Int).Neg(minted.amount)
+		p.addPart(minted.getChangeKey(), minted.timestamp, isDeferred, amount, amount)
 	}
 	return p, p.addInputs(ctx)
 }
@@ -178,17 +177,25 @@ func (t *trace) isClaimedByOtherTicket(made *craft) bool {
 	return false
 }
 
+// addPart adds a term for the transaction at timestamp, as far as the plan or its apply can have seen that.
+func (p *legacyPlan) addPart(key accountChangeKey, timestamp int64, isDeferred bool, certain, possible *big.Int) {
+	if timestamp <= p.timestamp {
+		getOrCreate(p.parts, key).addPart(isDeferred, certain, possible)
+	} else if timestamp <= p.applyTimestamp {
+		getOrCreate(p.parts, key).addPart(isDeferred, new(big.Int), possible)
+	}
+}
+
 // addShares adds the part of amount for units, which are among arrivedQuantity of the total units that amount is for.
-func (p *legacyPlan) addShares(key accountChangeKey, amount *big.Int, units *legacyUnits, arrivedQuantity, total *big.Int) {
+func (p *legacyPlan) addShares(key accountChangeKey, at position, amount *big.Int, units *legacyUnits, arrivedQuantity, total *big.Int) {
 	getPart := func(quantity *big.Int) *big.Int { return getShare(amount, new(big.Rat).SetFrac(quantity, total)) }
-	parts := getOrCreate(p.parts, key)
-	parts.addPart(false, getPart(&units.minCovered), getPart(new(big.Int).Sub(arrivedQuantity, &units.maxDeferred)))
-	parts.addPart(true, getPart(&units.minDeferred), getPart(&units.maxDeferred))
+	p.addPart(key, at.timestamp, false, getPart(&units.minCovered), getPart(new(big.Int).Sub(arrivedQuantity, &units.maxDeferred)))
+	p.addPart(key, at.timestamp, true, getPart(&units.minDeferred), getPart(&units.maxDeferred))
 }
 
 func (p *legacyPlan) addSale(source *origin) {
 	sent, units := source.transfer, p.units[source]
-	if sent == nil || sent.legacySale.quantity == 0 || sent.position.timestamp > p.timestamp || units.isDeferred {
+	if sent == nil || sent.legacySale.quantity == 0 || units.isDeferred {
 		return
 	}
 	if source.isUnpriced {
@@ -200,8 +207,8 @@ func (p *legacyPlan) addSale(source *origin) {
 		units.minCovered.Sub(&units.minCovered, certain)
 	}
 	sold, arrivedQuantity := sent.legacySale, big.NewInt(source.arrivedQuantity)
-	p.addShares(walletKey{sold.buyer, sold.currency}.getChangeKey(), big.NewInt(sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
-	p.addShares(walletKey{sold.seller, sold.currency}.getChangeKey(), big.NewInt(sold.fee-sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
+	p.addShares(walletKey{sold.buyer, sold.currency}.getChangeKey(), sent.position, big.NewInt(sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
+	p.addShares(walletKey{sold.seller, sold.currency}.getChangeKey(), sent.position, big.NewInt(sold.fee-sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
 }
 
 // addCraft adds the share of the outputs of source that the plan has reversed. Without outputs, it has reversed the faulty share of the inputs.
@@ -232,19 +239,16 @@ func (p *legacyPlan) addCraft(source *origin) {
 	if quantity.Sign() == 0 {
 		return
 	}
-	isInPlan := made.position.timestamp <= p.timestamp
 	for _, burned := range made.inputs {
 		for _, faulty := range burned.lots {
 			p.units[faulty.origin].addUnits(units, faulty.quantity, quantity)
 		}
-		if isInPlan && made.outputQuantity.Sign() != 0 && hasCleanUnits(burned) {
+		if made.position.timestamp <= p.applyTimestamp && made.outputQuantity.Sign() != 0 && hasCleanUnits(burned) {
 			p.inputs = append(p.inputs, legacyInput{burned, source})
 		}
 	}
 	for _, change := range made.legacyMoneyChanges {
-		if isInPlan {
-			p.addShares(change.getChangeKey(), new(big.Int).Neg(change.amount), units, quantity, total)
-		}
+		p.addShares(change.getChangeKey(), made.position, new(big.Int).Neg(change.amount), units, quantity, total)
 	}
 }
 
@@ -271,7 +275,7 @@ func (p *legacyPlan) addInputs(ctx context.Context) error {
 			return err
 		}
 		key, cleanQuantity := accountChangeKey{burned.account, changeKey{changeRestoration, burned.itemType, attributes}}, burned.quantity-burned.getFaultyQuantity()
-		p.addShares(key, big.NewInt(cleanQuantity), p.units[burned.source], &made.outputQuantity, &made.outputQuantity)
+		p.addShares(key, made.position, big.NewInt(cleanQuantity), p.units[burned.source], &made.outputQuantity, &made.outputQuantity)
 	}
 	return nil
 }

@@ -15,8 +15,8 @@ import (
 // describeLegacyChargeback returns the start of the reason for deferred money that was minted at timestamp. It is empty unless a plan with
 // rule version 0 and the same selection has followed, which may have charged the money back without any net change of its wallet.
 func (t *trace) describeLegacyChargeback(timestamp int64) string {
-	for planTimestamp := range t.legacyPlanTimestamps {
-		if planTimestamp >= timestamp {
+	for _, applyTimestamp := range t.legacyApplyTimestamps {
+		if applyTimestamp >= timestamp {
 			return "what was charged back earlier is not returned; "
 		}
 	}
@@ -140,7 +140,7 @@ func (l *legacyParts) findRetainedRange(applied *big.Int) amountRange {
 // findRetainedRanges returns the range of the deferred part of each net change that the legacy plans with the same selection have made.
 func (r *reversal) findRetainedRanges(ctx context.Context) (map[accountChangeKey]amountRange, error) {
 	ranges := map[accountChangeKey]amountRange{}
-	for _, timestamp := range slices.Sorted(maps.Keys(r.legacyPlanTimestamps)) {
+	for _, timestamp := range slices.Sorted(maps.Keys(r.legacyApplyTimestamps)) {
 		plan, err := r.computeLegacyPlan(ctx, timestamp)
 		if err != nil {
 			return nil, err

@@ -23,6 +23,7 @@ func TestFurtherPlansOfALegacyTicket(t *testing.T) {
 		"a chargeback behind an unpriced exchange stands":          checkChargebackBehindUnpricedExchangeStands,
 		"a chargeback of a courier's goods stands":                 checkChargebackOfCourierGoodsStands,
 		"a chargeback of a shared sale to a vendor stands":         checkChargebackOfSharedVendorSaleStands,
+		"a sale between a plan and its apply stays reversed":       checkSaleBeforeLegacyApplyStaysReversed,
 		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
 	} {
 		index += 10
@@ -109,6 +110,20 @@ func checkLegacyRefundOfUnpricedSaleStands(c *testCase) {
 	c.call(c.newLegacyStep(c.third, planTimestamp).BurnStack(c.third, itemID).MintMoney(c.third, 1, 300).Request())
 	c.expectUndecidedAmounts()
 	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// The step of c.third refunds ore that is consumed by then, so its apply refunds the later purchase instead.
+func checkSaleBeforeLegacyApplyStaysReversed(c *testCase) {
+	itemID, consumedID := c.mintFaultyOre(c.first, 10), c.mintFaultyOre(c.first, 10)
+	c.call(c.newSale(itemID, 300).Request())
+	c.call(newTransaction(c.first, "trade").MoveItem(c.first, consumedID, client.Destination{Account: c.third}).Pay(c.third, c.first, 1, 300).Request())
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(newTransaction(c.third, "consume").BurnStack(c.third, consumedID).Request())
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, itemID, client.Destination{Account: c.third}).Pay(c.third, c.second, 1, 300).SetClaim(c.second, 7, c.second).Request())
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.third, planTimestamp).BurnStack(c.third, itemID).MintMoney(c.third, 1, 300).Request())
+	c.expectUndecidedAmounts("+0 and +300", "-300 and +0")
+	c.expectState("0/10300 0/10000 0/9700")
 }
 
 func checkChargebackBehindUnpricedExchangeStands(c *testCase) {

@@ -125,8 +125,8 @@ type trace struct {
 	// corrections has what the ticket's corrections have done to each account.
 	corrections   map[uint64]*accountCorrections
 	correctedLots []correctedLot
-	// legacyPlanTimestamps has the plans of the ticket with rule version 0 and all of selection that have corrected an account.
-	legacyPlanTimestamps map[int64]bool
+	// legacyApplyTimestamps has, by the timestamp of each plan of the ticket with rule version 0 and all of selection, that of its last correction.
+	legacyApplyTimestamps map[int64]int64
 	// burnedQuantities has the faulty units that each plan of the ticket has burned from each stack.
 	burnedQuantities map[plannedStack]int64
 
@@ -171,7 +171,7 @@ func newEmptyTrace(ledger *client.Client, ticket tickets.ID, selection Selection
 		burnedQuantities: map[plannedStack]int64{}, quantities: map[uint64]int64{}, attributes: map[uint64][]attributeChange{},
 		openContracts: map[uint64]*contractState{}, otherTraces: map[tickets.ID]*trace{}, otherRegistrations: map[tickets.ID][]registration{},
 		remainders: map[claimKey]remainder{}, conversions: map[claimKey]conversion{}, conflicts: map[claimKey]tickets.ID{},
-		earlierTraces: map[tickets.ID]*trace{}, legacyPlanTimestamps: map[int64]bool{}, isIncludedItemHash: map[ID]bool{},
+		earlierTraces: map[tickets.ID]*trace{}, legacyApplyTimestamps: map[int64]int64{}, isIncludedItemHash: map[ID]bool{},
 	}
 }
 
