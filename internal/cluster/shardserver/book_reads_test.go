@@ -10,7 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-const bookBurstCount = 4 * maxBookReadLegCount
+const bookBurstCount = maxBookReadLegCount + 32
 
 // runBookBurst submits bookBurstCount requests with credential 1, and then an action of credential 2. It returns the
 // answered requests, and how many of them were answered before that action.
@@ -47,6 +47,22 @@ func TestLoggedReadsOfEvictedBooksLeaveTheLogToOthers(t *testing.T) {
 		}
 		if precedingCount > maxBookReadLegCount {
 			t.Errorf("%d reads were answered before another credential's action, expected at most %d", precedingCount, maxBookReadLegCount)
+		}
+	}
+}
+
+func TestReadsWithoutLoadsOpenTheirWindowOnlyToItsBound(t *testing.T) {
+	c := newTestClusterWithShardCount(t, 1)
+	for _, expectedCount := range []int{windowLoadBytes / priorAccountBytes, maxBookReadLegCount} {
+		var reads []*testCall
+		for range bookBurstCount {
+			reads = append(reads, c.submitAs(1, routing.ClassInteractive, c.newLoggedBookRead(1)))
+		}
+		if queuedCount := len(c.groups[1].server.proposer.queued[routing.ClassInteractive]); queuedCount != expectedCount {
+			t.Fatalf("%d reads started at once, expected %d", queuedCount, expectedCount)
+		}
+		for _, read := range reads {
+			c.waitForReply(read, time.Minute)
 		}
 	}
 }
