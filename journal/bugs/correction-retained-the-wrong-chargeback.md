@@ -51,6 +51,7 @@ If nothing shows that a change was lowered, a shortfall is attributed to the cov
 | **Only a craft that the other ticket claims, and only an account whose step need not have been empty** | Chosen. 1 of those 45, and 6 of the 15 with short wallets |
 
 That tester's fuzzer then broke one bound, in 1 of 550 histories: the old `apply` traced again, so its change can include a sale that follows its plan. A transaction between the plan and its last correction now counts as possible.
+It also showed that a sale to a vendor after that correction added a needless range, and that a burn was restored if 57a4dd7e had made it under narrower flags than its last ones. Both are fixed.
 
 **Cost.** One pass over the origins for each plan that 57a4dd7e has applied with the same flags, and none otherwise. About 60 bytes for each transfer and each selected mint of money.
 An undecided amount stays listed after an operator has settled it. Units that were consumed before the earlier plan still count in the upper bounds, so some listed ranges are wider than the history requires.

@@ -104,7 +104,7 @@ type correctedLot struct {
 	holderKey
 	itemID   uint64
 	position position
-	// hasSameSelection is true if that correction had all of the trace's selection.
+	// hasSameSelection is true if that correction, or a later one with rule version 0, had all of the trace's selection.
 	hasSameSelection bool
 	// legacyPlanTimestamp is that of its plan if that has rule version 0, and otherwise 0.
 	legacyPlanTimestamp int64
@@ -195,6 +195,12 @@ func (t *trace) recordLegacyCorrection(applied *accountCorrections, record *meri
 	}
 	if !t.isWithinSelection(stored) {
 		return
+	}
+	if t.legacyApplyTimestamps[stored.PlanTimestamp] == 0 {
+		// This plan has kept the burns of the narrower ones.
+		for index := range t.correctedLots {
+			t.correctedLots[index].hasSameSelection = true
+		}
 	}
 	// The first transactions of a large step have only burns.
 	if t.legacyApplyTimestamps[stored.PlanTimestamp] = record.Timestamp; stored.IsLast || hasEffect(record, moneyBurned) || slices.ContainsFunc(record.Effects, isMint) {

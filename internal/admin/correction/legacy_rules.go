@@ -224,7 +224,7 @@ func (p *legacyPlan) addCraft(source *origin) {
 		if made.position.timestamp <= p.timestamp && !units.mayBeDeferred {
 			certain = quantity
 		}
-		if p.isDeferredCraft(source) {
+		if p.isDeferredCraft(source) && made.position.timestamp <= p.applyTimestamp {
 			units.minDeferred.Set(certain)
 			units.maxDeferred.Set(quantity)
 		} else {

@@ -24,6 +24,8 @@ func TestFurtherPlansOfALegacyTicket(t *testing.T) {
 		"a chargeback of a courier's goods stands":                 checkChargebackOfCourierGoodsStands,
 		"a chargeback of a shared sale to a vendor stands":         checkChargebackOfSharedVendorSaleStands,
 		"a sale between a plan and its apply stays reversed":       checkSaleBeforeLegacyApplyStaysReversed,
+		"a later sale to a vendor leaves nothing undecided":        checkLaterVendorSaleLeavesNothingUndecided,
+		"a burn stands that a wider legacy plan has kept":          checkBurnBeforeWiderLegacyPlanStands,
 		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
 	} {
 		index += 10
@@ -165,4 +167,28 @@ func checkRestorationBehindVendorSaleStands(c *testCase) {
 	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).MintItem(client.Stack{Type: c.ore, Quantity: 50}, client.Destination{Account: c.first}).Request())
 	c.expectUndecidedAmounts()
 	c.expectState("50/10000 0/10000 0/10000")
+}
+
+func checkLaterVendorSaleLeavesNothingUndecided(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	c.call(c.newSale(itemID, 300).Request())
+	open := c.shipStack(c.second, c.third, itemID)
+	c.call(newTransaction(c.first, "bounty").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 50).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 50).Request())
+	c.commitStep(contract.NewCourierCancellation(client.Party{Account: c.third}, open), nil)
+	c.call(newTransaction(c.third, "vendor").BurnStack(c.third, itemID).MintMoney(c.third, 1, 700).Request())
+	c.expectDeferrals(1, "no unit price")
+}
+
+func checkBurnBeforeWiderLegacyPlanStands(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	c.call(c.newSale(itemID, 300).SetClaim(c.first, 7, c.first).Request())
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.second, planTimestamp).BurnStack(c.second, itemID).MintMoney(c.second, 1, 300).Request())
+	c.selection.Reasons = append(c.selection.Reasons, c.selection.Reasons[0]+1)
+	c.call(newTransaction(c.third, "bounty").SetReason(c.selection.Reasons[1]).MintMoney(c.third, 1, 50).Request())
+	c.call(c.newLegacyCorrection(c.third).BurnMoney(c.third, 1, 50).Request())
+	c.expectDeferrals(1, "burned earlier, and not restored")
+	c.expectState("0/10000 0/10000 0/10000")
 }
