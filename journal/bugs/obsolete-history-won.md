@@ -70,6 +70,19 @@ Three successive deaths in a cluster without branches were repaired as fast as b
 
 **Tests.** `TestLeaderlessVoterOutlastsARemovalByAHistoryWithoutBranches`, and `TestLaggingVoterOfAHistoryWithoutBranchesDeletesItself` for the ordinary removal.
 
+### A node did not know of its own split
+
+**Found by** the same tester, on real processes, with the new binary on every node at the contact. The old disks had resumed on 57a4dd7e, were upgraded, and split a shard. Their nodes did not exit, and their shard 2 answered for the real one.
+
+**Cause.** That release records no version of the slot map in a branch, and a completed split leaves no other mark that the node looked for. The tester also suspected a split that the node's cached topology lacks after a crash.
+Three kills directly after a split did not show that. With the earlier cache put back on a node without a replica of the topology group, it showed in 2 of 2 runs.
+
+**Fix.** After such a branch, any later change to a shard with a parent counts as its creation. A node also exits if it has created a replica of a shard that its obsolete topology lacks. All those schedules then ended with the obsolete nodes' exit.
+
+**Cost.** After a branch of an earlier release, obsolete nodes also exit if they have only moved a shard of an older split. Real replicas that return from a power loss and hear of the other shard first wait for `confirm-disk`.
+
+**Tests.** `TestSplitIsDetectedAfterABranchOfAnEarlierRelease`, `TestNodeStopsIfItHoldsAShardThatItsObsoleteTopologyLacks`.
+
 ### Admitted nodes hid the fork
 
 **Found by** an independent tester (a model), on real processes. The old disks admitted three nodes, which got the IDs of the real voters. After contact, either both histories went on without a warning, or all real voters exited as superseded, with advice to erase them.
@@ -91,8 +104,6 @@ on six processes the warning ended at once, in place of after 60 s. A node that 
 
 ## What remains
 
-The first two cases have tests that are expected to fail.
-
 **An obsolete replica that has committed an abandoned change, but not yet its branch,** looks like a history that never resumed. If it meets a real one that had rebooted before its move, it wins, and the loser's files are kept.
 A first test could not reach that state, because one append carries the change and the branch. `TestLimitObsoleteReplicaWinsBeforeItsBranchCommits` also needs several MiB of uncommitted entries after the change, and the loss of the replica's peers between two appends.
 
@@ -104,7 +115,9 @@ Version 4 stores and sends nothing that differs between a fork and a later versi
 `finalize-upgrade` ends the case, also for images from before it: a topology ignores one of a lower cluster version.
 
 **Old disks that run an earlier release** lack these fixes. In the tester's schedule with 57a4dd7e, the obsolete shard 2 still leads after contact, and the status shows it as the shard, on drained nodes. The real replicas wait and log a warning.
-No real node has proof of that fork, and the other side cannot be changed. Such nodes also still take a real node for a copy of one that they have admitted. Neither has a test in the project.
+After a power loss they have exactly the inputs of old disks whose group has moved on, so they may stop nobody: `TestLimitRebootedVotersDoNotStopAHistoryWithoutBranches`. The same holds for a fork from before version 5.
+
+Nodes of an earlier release also still take a real node for a copy of one that they have admitted, and tell it to exit. It cannot disobey, because a real copy gets the same answer. That has no test: the fault is in a released binary, which no change to this code affects.
 
 By reading, a frame on a detour has no certificate, so an admitted node that still runs could supersede the real one through a relay that is connected to both.
 

@@ -280,3 +280,25 @@ type placedTopology struct {
 func (p placedTopology) ListPossibleVoters(GroupID) []platform.NodeID {
 	return slices.Clone(p.placement)
 }
+
+// The other history has no branch, as a shard that an earlier release has split off, and the present voters return from a power loss.
+// They have exactly the inputs of old disks whose group has moved on, and must wait.
+func TestLimitRebootedVotersDoNotStopAHistoryWithoutBranches(t *testing.T) {
+	if clusterversion.Oldest >= clusterversion.Version5 {
+		t.Skip("this binary does not run at an earlier version")
+	}
+	c, present, _ := restoreFormerVoters(t, 1, 5, 4, 5, 6)
+	c.startNodes(c.nodes[:3]...)
+	_, obsolete := c.moveObsoleteHistory()
+	for _, n := range present {
+		n.topology = fixedTopology{nodeCount: len(c.nodes), isActive: true}
+	}
+	c.cutPower(present...)
+	c.startNodes(present...)
+	c.RunFor(30 * time.Second)
+	var violation error
+	if leader := findLeader(obsolete); leader != nil {
+		violation = fmt.Errorf("node %d leads the obsolete history 30 s after the contact", leader.ID())
+	}
+	knownissue.ExpectFailure(t, violation)
+}

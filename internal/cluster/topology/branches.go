@@ -119,10 +119,18 @@ func (a *Agent) admitHistory(source platform.NodeID, message *meridianv1.Topolog
 	return false
 }
 
-// hasChangedShardsSince reports whether s has begun or completed a split or a merge after the branch fork.
+// hasChangedShardsSince reports whether s has begun or completed a split or a merge after the branch fork. An earlier release recorded no
+// version of the slot map there. Any later change to a shard that has a parent may then have been its creation.
 func (s State) hasChangedShardsSince(fork *meridianv1.TopologyBranch) bool {
 	return fork.SlotMapVersion != 0 && s.SlotMapVersion > fork.SlotMapVersion || slices.ContainsFunc(s.Groups, func(group *meridianv1.GroupRecord) bool {
-		return group.Version > fork.Version && (group.Child != nil || group.Merge.GetMerged() != nil)
+		return group.Version > fork.Version && (group.Child != nil || group.Merge.GetMerged() != nil || fork.SlotMapVersion == 0 && group.Parent != 0)
+	})
+}
+
+// holdsUnrecordedShard reports whether the node has created a replica of a shard that state lacks, as when a crash has lost the cache's last write.
+func (a *Agent) holdsUnrecordedShard(state State) bool {
+	return a.host != nil && slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
+		return group.InitialIndex > 0 && state.FindGroup(uint32(group.Group)) == nil && state.FindRetiredShard(uint32(group.Group)) == nil
 	})
 }
 
@@ -135,7 +143,7 @@ func (a *Agent) discardState(previous, next State) bool {
 		a.options.Runtime.Fatal(fmt.Errorf("node %d has joined an obsolete history, from old disks of former voters: move its data directory aside, and join again", self))
 		return false
 	}
-	if previous.hasChangedShardsSince(previous.Branches[countSharedBranches(previous.Branches, next.Branches)]) {
+	if previous.hasChangedShardsSince(previous.Branches[countSharedBranches(previous.Branches, next.Branches)]) || a.holdsUnrecordedShard(previous) {
 		a.options.Runtime.Fatal(fmt.Errorf("node %d has an obsolete history, from old disks of former voters, which has split or merged shards: "+
 			"move its data directory aside, and join again", self))
 		return false

@@ -163,3 +163,37 @@ func TestConflictingTopologyWithAReusedNodeIDStopsTheShards(t *testing.T) {
 		t.Errorf("status %v, expected stopped shards and the warnings of two histories", status)
 	}
 }
+
+// The State lacks the split if the node's cache was not saved before a crash.
+func TestNodeStopsIfItHoldsAShardThatItsObsoleteTopologyLacks(t *testing.T) {
+	c := startFormerVoters(t, 3)
+	child := replica.BootstrapOptions{Group: 2, Voters: []replica.ID{replica.InitialID(1), replica.InitialID(2), replica.InitialID(3)}}
+	var exitErrors []string
+	for id := uint32(1); id <= 3; id++ {
+		c.nodes[id].agent.host.Bootstrap(child, c.check)
+		c.nodes[id].OnExit = func(err error) { exitErrors = append(exitErrors, err.Error()) }
+	}
+	c.RunFor(time.Second)
+	c.startPresentVoters()
+	if c.RunFor(10 * time.Second); len(exitErrors) != 3 || !strings.Contains(exitErrors[0], "has split or merged shards") {
+		t.Errorf("exit errors %q, expected one about the split from each of nodes 1 to 3", exitErrors)
+	}
+}
+
+func TestSplitIsDetectedAfterABranchOfAnEarlierRelease(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 1, 3)
+	p.plan()
+	fork := &meridianv1.TopologyBranch{Version: p.Version}
+	p.advance()
+	if p.editGroup(1).Placement = []uint32{3, 2, 1}; p.hasChangedShardsSince(fork) {
+		t.Error("a new leader counts as a change of the shards")
+	}
+	p.addChild(p.FindGroup(1), 100, false, "test")
+	p.advance()
+	if p.applySplit(p.FindGroup(1)); !p.hasChangedShardsSince(fork) {
+		t.Error("a completed split does not count as a change of the shards")
+	}
+	if p.hasChangedShardsSince(&meridianv1.TopologyBranch{Version: p.Version}) {
+		t.Error("a split before the branch counts as a change of the shards")
+	}
+}
