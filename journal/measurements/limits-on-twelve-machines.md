@@ -14,6 +14,9 @@ Twelve ledger machines of 8 cores are the target's size. Eight more run the bots
 
 **The question of the last visit:** how do the code before and after this work compare on the same machines, and does the audit pass on a full world that was split ahead?
 
+**The question of the final check:** do the README's figures for twelve machines hold for the code of cluster version 8, whose fixes add checks to every action and to every split? Their builds precede those fixes.
+The answer is in [that check](final-check-of-the-bug-fixes.md).
+
 ## Method
 
 `meridian bench peak --stored-scale 10 --skip-verification` on AMD EPYC guests in three racks, joined by a userspace tunnel, with default settings. Each figure is one run of 24 to 40 s. The benchmark had a throwaway switch that omits the audit.
