@@ -53,6 +53,6 @@ An independent tester (a model) found that both kinds of backup passed the check
 The check compared the table's text only with the resolved ancestor of the path that exists.
 
 It now compares the whole path, as given and resolved. It also resolves the parent of a mount point whose name occurs in the path, and touches no other, since a hung share would block it.
-A mount point that is itself a link is still missed if the command names its target.
+A third tester showed that a mount point which is itself a link was still missed if the command named its target. The listing of its parent now finds such a link, unless that lies on a share. A chain of links is not followed.
 
-`TestMissingOrLinkedMountPointNeedsItsMount` fails without the fix. The tester's script passes.
+`TestMissingOrLinkedMountPointNeedsItsMount` and `TestTargetOfALinkThatIsAMountPointNeedsItsMount` fail without the fixes. The testers' scripts pass.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -50,6 +51,26 @@ func isBelowLinkedMountPoint(resolved, mountPoint string) bool {
 	return err == nil && isAtOrBelow(resolved, filepath.Join(parent, name))
 }
 
+// isBelowLinkTarget is isAtOrBelow for the target of a mountPoint that is itself a symbolic link. The listing of its parent tells that
+// without a look at what is mounted there, which could hang. So could the listing below one of shares.
+func isBelowLinkTarget(resolved, mountPoint string, shares []string) bool {
+	parent := filepath.Dir(mountPoint)
+	if slices.ContainsFunc(shares, func(share string) bool { return isAtOrBelow(parent, share) }) {
+		return false
+	}
+	entries, _ := os.ReadDir(parent)
+	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return entry.Name() == filepath.Base(mountPoint) && entry.Type() == fs.ModeSymlink
+	}) {
+		return false
+	}
+	target, err := os.Readlink(mountPoint)
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return err == nil && isBelowLinkedMountPoint(resolved, filepath.Clean(target))
+}
+
 // RequireMounted returns an error if path, which need not exist, is at or below a mount point of the file at tablePath on
 // which nothing is mounted. A table that cannot be read lists none.
 func RequireMounted(path, tablePath string) error {
@@ -62,14 +83,21 @@ func RequireMounted(path, tablePath string) error {
 		return err
 	}
 	table, _ := os.ReadFile(tablePath)
+	// The table lists a mount point after those above it.
+	var shares []string
 	for line := range strings.Lines(string(table)) {
 		fields := strings.Fields(line)
 		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
 			continue
 		}
 		mountPoint := filepath.Clean(mountTableEscapes.Replace(fields[1]))
-		if (isAtOrBelow(absolute, mountPoint) || isAtOrBelow(resolved, mountPoint) || isBelowLinkedMountPoint(resolved, mountPoint)) && !isMountRoot(mountPoint) {
+		isBelow := isAtOrBelow(absolute, mountPoint) || isAtOrBelow(resolved, mountPoint) || isBelowLinkedMountPoint(resolved, mountPoint) ||
+			isBelowLinkTarget(resolved, mountPoint, shares)
+		if isBelow && !isMountRoot(mountPoint) {
 			return fmt.Errorf("%s lists %s, but nothing is mounted there: mount its share", tablePath, mountPoint)
+		}
+		if strings.Contains(fields[0], ":") || strings.HasPrefix(fields[0], "//") {
+			shares = append(shares, mountPoint)
 		}
 	}
 	return nil

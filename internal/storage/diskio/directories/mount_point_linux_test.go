@@ -52,6 +52,19 @@ func TestMissingOrLinkedMountPointNeedsItsMount(t *testing.T) {
 	}
 }
 
+func TestTargetOfALinkThatIsAMountPointNeedsItsMount(t *testing.T) {
+	root := makeTree(t)
+	table := "a:/a " + root + "/link nfs\na:/b " + root + "/relative nfs\nproc " + root + "/mounted proc\n"
+	if err := errors.Join(os.WriteFile(root+"/fstab", []byte(table), 0o600), os.Symlink("missing", root+"/relative"), os.Symlink("/proc", root+"/mounted")); err != nil {
+		t.Fatal(err)
+	}
+	for path, isRefused := range map[string]bool{root + "/my share/new": true, root + "/missing/new": true, root + "/my share2": false, "/proc/new": false} {
+		if err := RequireMounted(path, root+"/fstab"); (err != nil) != isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", path, err, isRefused)
+		}
+	}
+}
+
 func TestOnlyAnEmptyDirectoryIsAPossibleMountPoint(t *testing.T) {
 	root := makeTree(t)
 	share, prepared := root+"/my share", root+"/my share2"
