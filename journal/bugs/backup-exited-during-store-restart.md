@@ -11,3 +11,6 @@
 **Cost.** A wrong address is logged at once, but ends the command only after 30 s.
 
 **Tests.** `TestCommandStartsDuringAShortOutageOfItsBucket`. `TestCommandReportsAWrongBucketAddressAndExitsWithinTheTimeout` required the exit, and now requires the warning at once and the exit within 30 s.
+
+**A bucket that hangs.** Another independent tester (a model) found that the command still exited at once, after 5 s, if the bucket accepted connections and then stayed silent. That timeout had an error of no known type.
+It is now an outage too. The first test has that case, which fails without the fix, and the tester's script passes.

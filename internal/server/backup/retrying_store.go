@@ -86,7 +86,7 @@ func isBucketOutage(err error) bool {
 	_, isTransportError := errors.AsType[*url.Error](err)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
 	isWrongAddress := isCertificateError || errors.Is(err, http.ErrSchemeMismatch)
-	return isResponse && !isConfigurationError(err) || isTransportError && !isWrongAddress
+	return isResponse && !isConfigurationError(err) || isTransportError && !isWrongAddress || errors.Is(err, archive.ErrNoProgress)
 }
 
 // isSpaceError reports whether a store has refused a write because it is full, or a quota is.

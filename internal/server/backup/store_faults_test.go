@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
 var errColdStorage = minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
@@ -329,7 +331,7 @@ func TestCommandStartsDuringAShortOutageOfItsBucket(t *testing.T) {
 	// The client replaces an EOF by an error of its own.
 	for _, outage := range []error{
 		minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable}, &url.Error{Op: "Get", Err: errors.New("connection closed")},
-		minio.ErrorResponse{StatusCode: http.StatusBadRequest, Code: "ExpiredToken"}, errConnectionRefused,
+		minio.ErrorResponse{StatusCode: http.StatusBadRequest, Code: "ExpiredToken"}, errConnectionRefused, archive.ErrNoProgress,
 	} {
 		runSimulation(t, func(s *simulation) {
 			running := s.startCommand(failCalls(operationList, outage, ""))

@@ -71,11 +71,14 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	return &bucketStore{ctx: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix, requestTimeout: requestTimeout}, nil
 }
 
+// ErrNoProgress is the error of a call that a bucket has left unanswered.
+var ErrNoProgress = errors.New("the store has made no progress")
+
 // newTransferContext returns a context that ends unless noteProgress is called in time.
 func newTransferContext(parent context.Context, timeout time.Duration, sizeBytes int64) (_ context.Context, noteProgress, cancel func()) {
 	timeout += time.Duration(sizeBytes/minBytesPerSecond) * time.Second
 	ctx, cancelWithCause := context.WithCancelCause(parent)
-	timer := time.AfterFunc(timeout, func() { cancelWithCause(fmt.Errorf("the store has made no progress for %v", timeout)) })
+	timer := time.AfterFunc(timeout, func() { cancelWithCause(fmt.Errorf("%w for %v", ErrNoProgress, timeout)) })
 	return ctx, func() { timer.Reset(timeout) }, func() {
 		timer.Stop()
 		cancelWithCause(nil)
