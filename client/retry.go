@@ -55,20 +55,29 @@ func getRetryGroup(slot slots.Slot) uint8 {
 	return uint8(min(uint32(slot), slots.Count-1) * (math.MaxUint8 + 1) / slots.Count)
 }
 
-// findOtherSlot returns the slot of the book of action, or of the first other account in its payments and moves, or noSlot.
+// findOtherSlot returns the slot of the book of action, or of the first other account in its operations, or noSlot.
 func findOtherSlot(action *meridianv1.Action) slots.Slot {
 	if commodity := cmp.Or(action.GetPlaceOrder().GetCommodity(), action.GetAmendOrder().GetCommodity(), action.GetCancelOrders().GetCommodity()); commodity != 0 {
 		return slots.ComputeBookSlot(commodity)
 	}
 	for _, operation := range action.GetTransaction().GetOperations() {
-		pay, move := operation.GetPay(), operation.GetMoveItem()
-		for _, account := range [...]uint64{pay.GetAccount(), pay.GetToAccount(), move.GetAccount(), move.GetToAccount()} {
+		for _, account := range listAccounts(operation) {
 			if account != 0 && account != action.Actor {
 				return slots.ComputeAccountSlot(account)
 			}
 		}
 	}
 	return noSlot
+}
+
+// listAccounts returns the account of operation, and its recipient or 0.
+func listAccounts(o *meridianv1.Operation) [2]uint64 {
+	return [...]uint64{
+		o.GetMintItem().GetAccount() | o.GetBurnItem().GetAccount() | o.GetMoveItem().GetAccount() | o.GetSplitItem().GetAccount() |
+			o.GetMergeItems().GetAccount() | o.GetSetAttributes().GetAccount() | o.GetMintMoney().GetAccount() | o.GetBurnMoney().GetAccount() |
+			o.GetPay().GetAccount() | o.GetSetClaim().GetAccount() | o.GetSetDrawLocations().GetAccount(),
+		o.GetMoveItem().GetToAccount() | o.GetSplitItem().GetToAccount() | o.GetPay().GetToAccount(),
+	}
 }
 
 func (c *call) describeRetry() retry.Call {

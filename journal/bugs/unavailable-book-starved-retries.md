@@ -25,7 +25,10 @@ Each figure is one run of the tester's script, with the Go SDK on a busy machine
 A call changes its group at a code 202, if the present group is not failing and either the other one is or the call has had that code before. A wrong guess costs one token and then corrects itself.
 Only a success clears the second group, since the actor's shard can reject a call alone.
 
-**What remains.** The second group is that of the book, or of the first other account in a payment or a move. A call that needs an unavailable shard only for another reason, such as a third account, is still preferred.
+A second tester found that the fix read only payments and moves, so a mint for another account still waited 20 to 30 s. It now reads every operation.
+
+**What remains.** A call that needs an unavailable shard only for a third account is still preferred. And a client that sends no new calls has four tokens a second, so one turn of the 43 groups of an unavailable shard takes 11 s.
+That tester's idle clients took 10 to 22 s to find a shard that was back, against 21 s before: `TestKnownIssueIdleClientFindsAReturnedShardLate`. Turns by shard would need the routes, which the C# SDK does not have.
 
 **Cost.** One more slot is computed for each action, and a client keeps 256 times.
 

@@ -70,6 +70,28 @@ func TestKnownIssueCallsForAnUnavailableThirdAccountDelayOthersOfTheirActor(t *t
 	knownissue.ExpectFailure(t, errors.New("the call for available shards was not sent again in 9 s"))
 }
 
+func TestKnownIssueIdleClientFindsAReturnedShardLate(t *testing.T) {
+	// The groups before returnedGroup are those of one unavailable shard.
+	const returnedGroup, maxDelay = 43, 5 * time.Second
+	calls := waitingCalls{}
+	scheduler := MakeScheduler(Options{Calls: calls, DrawDuration: func(time.Duration) time.Duration { return 0 }})
+	scheduler.backlog.budget.tokens = 0
+	for tag := range uint64(returnedGroup + 1) {
+		calls[tag] = &BacklogState{}
+		call := Call{Tag: tag, Group: uint8(tag), AttemptCount: 1, LastCode: meridianv1.Code_CODE_NO_QUORUM, Deadline: time.Minute, Backlog: calls[tag]}
+		scheduler.ScheduleRetry(call, time.Duration(tag), 0)
+	}
+	for now := time.Duration(0); now < maxDelay; now += tokenPollInterval {
+		scheduler.QueueDueRetries(now)
+		scheduler.backlog.inFlightCount = 0
+	}
+	var violation error
+	if calls[returnedGroup] != nil {
+		violation = errors.New("the call for the shard that is back was not sent again in 5 s")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 // BenchmarkRetryQueue removes and adds one entry of a backlog that has calls of every group.
 func BenchmarkRetryQueue(b *testing.B) {
 	var queue retryQueue

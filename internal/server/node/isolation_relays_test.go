@@ -45,7 +45,7 @@ func TestNodeIsNeverIsolatedByTheLossOfTwoNodesOfOtherRacks(t *testing.T) {
 
 // The lost racks have the nodes that node 1 uses, and those that follow it by their IDs. One shard has no replica in them.
 func TestNodeIsNeverIsolatedByTheLossOfTwoRacksOfFive(t *testing.T) {
-	lost := append(listMachine(1)[:machineNodeCount-1], listMachine(2)[0])
+	lost := slices.Concat(listMachine(1)[:machineNodeCount-1], listMachine(2)[:1])
 	getRack := func(node platform.NodeID) string {
 		switch {
 		case node <= machineNodeCount:

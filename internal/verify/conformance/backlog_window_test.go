@@ -92,6 +92,9 @@ func TestCallsForAnUnavailableBookOrPayeeDoNotDelayOthersOfTheirActor(t *testing
 		"payee": func(target uint32) *meridianv1.Request {
 			return client.NewTransaction(player, "pay").Pay(player.Account, uint64(target), 1, 1).Request()
 		},
+		"recipient of a mint": func(target uint32) *meridianv1.Request {
+			return client.NewTransaction(player, "grant").MintMoney(uint64(target), 1, 1).Request()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInParallel(t, func(t *testing.T, tested sdk) { requireNoError(t, retryBehindUnavailableTarget(t, tested, newRequest)) })

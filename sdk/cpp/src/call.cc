@@ -1,5 +1,7 @@
 #include "call.h"
 
+#include <array>
+
 #include "meridian/requests.h"
 
 namespace meridian::internal {
@@ -14,16 +16,22 @@ std::size_t find_group(const v1::Request& request, std::uint32_t slot) {
   return std::min(slot, kSlotCount - 1) * kGroupCount / kSlotCount + (is_order ? kGroupCount : 0);
 }
 
-// Returns the group of the action's book, or of the first other account in its payments and moves.
+// Returns the account of the operation, and its recipient or 0.
+std::array<std::uint64_t, 2> list_accounts(const v1::Operation& o) {
+  return {o.mint_item().account() | o.burn_item().account() | o.move_item().account() | o.split_item().account() |
+              o.merge_items().account() | o.set_attributes().account() | o.mint_money().account() | o.burn_money().account() |
+              o.pay().account() | o.set_claim().account() | o.set_draw_locations().account(),
+          o.move_item().to_account() | o.split_item().to_account() | o.pay().to_account()};
+}
+
+// Returns the group of the action's book, or of the first other account in its operations.
 std::optional<std::size_t> find_other_group(const v1::Request& request) {
   const v1::Action& action = request.action();
   const std::uint32_t commodity =
       action.place_order().commodity() | action.amend_order().commodity() | action.cancel_orders().commodity();
   if (commodity != 0) return find_group(request, compute_book_slot(commodity));
   for (const v1::Operation& operation : action.transaction().operations()) {
-    const v1::Pay& pay = operation.pay();
-    const v1::MoveItem& move = operation.move_item();
-    for (const std::uint64_t account : {pay.account(), pay.to_account(), move.account(), move.to_account()}) {
+    for (const std::uint64_t account : list_accounts(operation)) {
       if (account != 0 && account != action.actor()) return find_group(request, compute_slot(account));
     }
   }

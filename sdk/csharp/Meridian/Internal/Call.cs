@@ -54,15 +54,17 @@ namespace Meridian.Internal
             EncodedRequest = request.ToByteArray();
         }
 
-        /// <summary>Returns the key of the action's book, or the first other account in its payments and moves, or 0.</summary>
+        /// <summary>Returns the key of the action's book, or the first other account in its operations, or 0.</summary>
         private static ulong FindOtherKey(V1.Action action)
         {
             uint commodity = action.PlaceOrder?.Commodity ?? action.AmendOrder?.Commodity ?? action.CancelOrders?.Commodity ?? 0;
             if (commodity != 0) return 1UL << 63 | commodity;
             if (action.Transaction == null) return 0;
-            foreach (V1.Operation operation in action.Transaction.Operations)
+            foreach (V1.Operation o in action.Transaction.Operations)
             {
-                ulong source = operation.Pay?.Account ?? operation.MoveItem?.Account ?? 0, target = operation.Pay?.ToAccount ?? operation.MoveItem?.ToAccount ?? 0;
+                ulong source = o.MintItem?.Account ?? o.BurnItem?.Account ?? o.MoveItem?.Account ?? o.SplitItem?.Account ?? o.MergeItems?.Account ??
+                    o.SetAttributes?.Account ?? o.MintMoney?.Account ?? o.BurnMoney?.Account ?? o.Pay?.Account ?? o.SetClaim?.Account ?? o.SetDrawLocations?.Account ?? 0;
+                ulong target = o.MoveItem?.ToAccount ?? o.SplitItem?.ToAccount ?? o.Pay?.ToAccount ?? 0;
                 if (source != 0 && source != action.Actor) return source;
                 if (target != 0 && target != action.Actor) return target;
             }
