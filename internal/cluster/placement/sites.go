@@ -95,9 +95,10 @@ func SpreadOverSites(cluster Cluster) []Decision {
 	return p.decisions
 }
 
-// replaceUnavailableTarget redirects a move of g whose target cannot take the replica, if a node in an equally good site can.
+// replaceUnavailableTarget replaces a node of g that cannot take the replica, if one in an equally good site can. During a move it replaces only the target.
 func (p *planner) replaceUnavailableTarget(g *group) {
-	index := slices.IndexFunc(g.replicas, func(r replica) bool { return r.IsIncoming && !r.node.CanTakeReplicas })
+	isMoving := len(g.FormerVoters) > 0 || slices.ContainsFunc(g.replicas, func(r replica) bool { return r.IsIncoming })
+	index := slices.IndexFunc(g.replicas, func(r replica) bool { return (r.IsIncoming || !isMoving) && !r.node.CanTakeReplicas })
 	if index < 0 || !g.IsMovable {
 		return
 	}

@@ -117,6 +117,27 @@ func TestNewClusterReplacesTheDeadTargetOfItsFirstMove(t *testing.T) {
 	}
 }
 
+func TestNewClusterReplacesATargetThatDiesAsAVoter(t *testing.T) {
+	c := startFormingClusterInSites(t, "xxyz", 4, 2)
+	isVoter := func() bool {
+		groups := c.nodes[1].agent.host.Status().Groups
+		return len(groups) > 0 && slices.ContainsFunc(groups[0].Members, func(member replica.MemberStatus) bool { return member.Replica.Node() == 4 && !member.IsLearner })
+	}
+	if !c.RunUntil(isVoter, time.Minute) {
+		t.Fatal("node 4 did not become a voter")
+	}
+	c.nodes[4].Kill()
+	location := newLocation(4, 5)
+	location.Site = "z"
+	c.joinNode(location)
+	if !c.RunUntil(func() bool { return len(c.findAgent().State().Groups[0].Placement) > 0 }, testDeadNodeTimeout/2) {
+		t.Fatal("the shards were not placed")
+	}
+	if placement := c.findAgent().State().FindGroup(topologyGroupID).Placement; !slices.Contains(placement, 5) {
+		t.Errorf("the topology group is placed on %v, expected node 5 in place of node 4", placement)
+	}
+}
+
 // Each step is a command of an operator, during which one node may be down for less than the dead node timeout.
 func TestNoVoterSetDependsOnASite(t *testing.T) {
 	for seed := range *siteSeedCount {
