@@ -97,6 +97,19 @@ With two or three admitted nodes, those exited and all others read 1,020. Three 
 
 **Cost.** One hash for each handshake, and one field in a request, which earlier releases ignore. **Tests.** `TestNodeThatAnObsoleteHistoryHasAdmittedEndsInPlaceOfThePresentOne`, on real processes, and `TestConflictingTopologyWithAReusedNodeIDStopsTheShards`.
 
+### A rotation hid the present voters
+
+**Found by** an independent tester (a model), on real processes. The images of the former voters started beside the running real ones, between `authority rotate` and `--finish`. They served stale balances and acknowledged mints for good.
+
+**Cause.** The real nodes' peer certificates were of the new keys, so each of their dials failed in the handshake, and the images learned nothing. A rotation in the obsolete history had the same effect.
+
+**Fix.** After a handshake that fails for a certificate, the dialer asks that node at its client port to fetch its topology. Both fall back on the earlier keys, which both still trust there.
+A node whose obsolete history has rotated the keys exits, since the present nodes would never trust it. In the tester's schedule all six nodes then read 1,020, and in its mirror image nodes 1 to 3 exited.
+
+**Cost.** One call every 2 s to each node that fails in that way. After `--finish` the two sides share no key, and no contact is possible: that is [the limit of the fork itself](#no-rule-prevents-the-fork-itself), and the images then accept only credentials that the real cluster has ended.
+
+**Tests.** `TestNodeWithoutSeedsGetsTheTopologyDuringARotation`, on real processes, and `TestNodeStopsIfItsObsoleteHistoryHasRotatedTheKeys`.
+
 ### The warning outlasted the other history
 
 An independent tester (a model) saw the warning about two topologies after the other history's nodes had stopped. A node was reported for a minute after its last message. The end of its process now clears that:

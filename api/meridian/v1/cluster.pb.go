@@ -92,7 +92,7 @@ type PeerAddresses struct {
 	TopologyChanges *Topology `protobuf:"bytes,3,opt,name=topology_changes,json=topologyChanges,proto3" json:"topology_changes,omitempty"`
 	// In a request, says that topology_changes needs no credentials. Such changes must not be merged.
 	OmitsCredentials bool `protobuf:"varint,4,opt,name=omits_credentials,json=omitsCredentials,proto3" json:"omits_credentials,omitempty"`
-	// In a request, the client address of a node that has another history, with whose topology the receiver should compare its own.
+	// In a request, the client address of a node that may have another history, with whose topology the receiver should compare its own.
 	OtherHistoryAddress string `protobuf:"bytes,5,opt,name=other_history_address,json=otherHistoryAddress,proto3" json:"other_history_address,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -143,7 +143,13 @@ func (a *Agent) discardState(previous, next State) bool {
 		a.options.Runtime.Fatal(fmt.Errorf("node %d has joined an obsolete history, from old disks of former voters: move its data directory aside, and join again", self))
 		return false
 	}
-	if previous.hasChangedShardsSince(previous.Branches[countSharedBranches(previous.Branches, next.Branches)]) || a.holdsUnrecordedShard(previous) {
+	fork := previous.Branches[countSharedBranches(previous.Branches, next.Branches)]
+	if previous.Authority.GetVersion() > fork.Version && previous.Authority.GetStep() > 0 {
+		a.options.Runtime.Fatal(fmt.Errorf("node %d has an obsolete history, from old disks of former voters, which has rotated the keys: "+
+			"move its data directory aside, and join again", self))
+		return false
+	}
+	if previous.hasChangedShardsSince(fork) || a.holdsUnrecordedShard(previous) {
 		a.options.Runtime.Fatal(fmt.Errorf("node %d has an obsolete history, from old disks of former voters, which has split or merged shards: "+
 			"move its data directory aside, and join again", self))
 		return false

@@ -197,3 +197,17 @@ func TestSplitIsDetectedAfterABranchOfAnEarlierRelease(t *testing.T) {
 		t.Error("a split before the branch counts as a change of the shards")
 	}
 }
+
+// Its certificates would be of keys that the present nodes do not trust.
+func TestNodeStopsIfItsObsoleteHistoryHasRotatedTheKeys(t *testing.T) {
+	c := startFormerVoters(t, 3)
+	agent, exitError := c.nodes[1].agent, error(nil)
+	c.nodes[1].OnExit = func(err error) { exitError = err }
+	rotated := agent.State().CloneVT()
+	rotated.Authority = &meridianv1.AuthorityState{Step: 2, Version: rotated.Version}
+	agent.state.Store(rotated)
+	agent.CompareTopology(c.nodes[6].agent.State().GetChanges(0))
+	if c.RunFor(time.Second); exitError == nil || !strings.Contains(exitError.Error(), "has rotated the keys") {
+		t.Errorf("node 1 exited with %v, expected an error about the rotation", exitError)
+	}
+}

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -32,19 +33,21 @@ func (s State) findReusedID(other State) uint32 {
 	return 0
 }
 
-// CompareTopology takes the whole topology of a node that cannot be a peer, and replaces the State if that is obsolete. A conflict is
+// CompareTopology takes the whole topology of a node that cannot be a peer, and adopts it if the State is older or obsolete. A conflict is
 // treated like one with changed shards, because the replicas of the two histories cannot settle it.
 func (a *Agent) CompareTopology(whole *meridianv1.Topology) {
 	a.queue.Post(func() {
 		own, other := a.State(), State{whole}
 		reusedID := own.findReusedID(other)
 		switch relation := own.compareHistory(other); {
-		case relation == historyIsObsolete:
+		case relation == historyIsObsolete, relation == historyIsShared && reusedID == 0:
 			a.adoptChanges(whole)
-		case relation == historyConflicts && reusedID != 0:
+		case relation == historyConflicts:
 			fork, _ := other.summarizeFork(own)
 			fork.HasChangedShards = true
-			a.recordConflict(platform.NodeID(reusedID), &meridianv1.TopologyMessage{Version: other.Version, Branches: other.Branches, Fork: fork})
+			// Without a reused ID, a member of the other topology group stands for the other history.
+			source := cmp.Or(platform.NodeID(reusedID), ListHosts(other.FindGroup(topologyGroupID))[0])
+			a.recordConflict(source, &meridianv1.TopologyMessage{Version: other.Version, Branches: other.Branches, Fork: fork})
 		}
 	})
 }

@@ -118,6 +118,13 @@ func (t *Transport) dialConnection(link *link, address string) (_ *connection, e
 	return connection, t.exchangeAsDialer(connection, id, address)
 }
 
+// isCertificateError reports whether err is a failed verification of the peer's certificate, or an alert of the peer. Package tls has no
+// type for an alert on a TCP connection.
+func isCertificateError(err error) bool {
+	var operation *net.OpError
+	return errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, &operation) && operation.Op == "remote error"
+}
+
 // limitHandshake closes socket after DeadTimeout or Close, unless the returned function is called first.
 func (t *Transport) limitHandshake(socket net.Conn) (finish func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, t.options.DeadTimeout)

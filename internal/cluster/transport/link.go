@@ -227,6 +227,9 @@ func (l *link) openConnection() (*connection, error) {
 		return nil, errUnknownAddress
 	}
 	connection, err := l.transport.dialConnection(l, address)
+	if report := l.transport.options.OnUntrustedPeer; report != nil && isCertificateError(err) {
+		report(l.peer.id)
+	}
 	if err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -45,6 +45,8 @@ type Options struct {
 	CheckRoot func(root *x509.Certificate) (isTrusted, isCurrent bool)
 	// IdentifyPeer returns the node that the verified certificate names, or an error to refuse it.
 	IdentifyPeer func(tls.ConnectionState) (platform.NodeID, error)
+	// OnUntrustedPeer, if set, receives each dialled peer whose handshake fails for a certificate of either side. It must not block.
+	OnUntrustedPeer func(peer platform.NodeID)
 	// Lineages and OnSuperseded are both set, or both nil to admit every process. OnSuperseded receives the peer
 	// that has refused this process.
 	Lineages     Lineages

@@ -59,12 +59,20 @@ func HasMemberForm(credential *meridianv1.Credential) bool {
 // may be a step of a rotation behind, so the server name selects the generation of its certificate. It may be a step ahead and lack
 // that generation, so any trusted root is accepted.
 func (a *Authority) DialMember(address string) (*grpc.ClientConn, error) {
-	ring := a.ring.Load()
-	token, err := ring.getSigningKeys().signCredential(&meridianv1.Credential{Id: generateCredentialID(), Name: "join", Role: meridianv1.Role_ROLE_JOIN})
+	return a.dialMemberWithKeys(address, a.ring.Load().getSigningKeys())
+}
+
+// DialEarlierMember is DialMember with the earliest trusted keys, for a node that has missed the rotation in progress.
+func (a *Authority) DialEarlierMember(address string) (*grpc.ClientConn, error) {
+	return a.dialMemberWithKeys(address, a.ring.Load().trusted[0])
+}
+
+func (a *Authority) dialMemberWithKeys(address string, signing *keys) (*grpc.ClientConn, error) {
+	token, err := signing.signCredential(&meridianv1.Credential{Id: generateCredentialID(), Name: "join", Role: meridianv1.Role_ROLE_JOIN})
 	if err != nil {
 		return nil, err
 	}
-	return dialPinnedRoot(address, a.formatGenerationName(ring.getSigningKeys()), token, a.FormationID, func(root *x509.Certificate) bool {
+	return dialPinnedRoot(address, a.formatGenerationName(signing), token, a.FormationID, func(root *x509.Certificate) bool {
 		isTrusted, _ := a.CheckRoot(root)
 		return isTrusted
 	})

@@ -28,6 +28,44 @@ type historyComparer struct {
 	agent atomic.Pointer[topology.Agent]
 	// Each mutex is held until historyComparisonInterval after its task.
 	announcementMutex, comparisonMutex sync.Mutex
+	// offerMutexes holds such a *sync.Mutex for each node of offerTopology.
+	offerMutexes sync.Map
+}
+
+func (p *process) newHistoryComparer(ctx context.Context) *historyComparer {
+	lookup := p.newSeedLookup()
+	lookup.askSeed = func(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
+		response, err := p.askSeed(ctx, seed, request)
+		if err != nil && ctx.Err() == nil && auth.GetPhase(p.authority.GetStep()) == auth.PhaseOverlapping {
+			return callSeed(ctx, p.authority.DialEarlierMember, seed, request)
+		}
+		return response, err
+	}
+	return &historyComparer{process: p, ctx: ctx, lookup: lookup}
+}
+
+// offerTopology has node compare its topology with this one's, after a failed handshake. If only one of them has begun a rotation of the
+// keys, they cannot be peers, and old disks would never learn of the present voters. Both still trust the earlier keys at the client port.
+func (c *historyComparer) offerTopology(node platform.NodeID) {
+	agent := c.agent.Load()
+	if agent == nil {
+		return
+	}
+	state := agent.State()
+	record := state.FindNode(uint32(node))
+	if record.GetLocation() == nil || record.State == meridianv1.NodeState_NODE_STATE_REMOVED {
+		return
+	}
+	mutex, _ := c.offerMutexes.LoadOrStore(node, &sync.Mutex{})
+	c.startTask(mutex.(*sync.Mutex), func() {
+		c.sendAddress(state, []string{record.Location.ClientAddress}, c.process.location.ClientAddress)
+	})
+}
+
+// sendAddress has the nodes at the client addresses receivers call compareHistory with address.
+func (c *historyComparer) sendAddress(state topology.State, receivers []string, address string) {
+	request := &meridianv1.PeerAddresses{TopologyVersion: state.Version, OtherHistoryAddress: address}
+	c.lookup.askSeeds(c.ctx, receivers, request, rendezvousTimeout, func(string, *meridianv1.PeerAddresses) {})
 }
 
 // checkPeer returns an error if the certificate of node names another join than the topology does.
@@ -68,13 +106,9 @@ func (c *historyComparer) announceHistory(state topology.State, node platform.No
 			members = append(members, member.Location.ClientAddress)
 		}
 	}
-	announce := func(receivers []string, otherAddress string) {
-		request := &meridianv1.PeerAddresses{TopologyVersion: state.Version, OtherHistoryAddress: otherAddress}
-		c.lookup.askSeeds(c.ctx, receivers, request, rendezvousTimeout, func(string, *meridianv1.PeerAddresses) {})
-	}
 	// The comparison may end this process, so it comes last.
-	announce([]string{address}, p.location.ClientAddress)
-	announce(members, address)
+	c.sendAddress(state, []string{address}, p.location.ClientAddress)
+	c.sendAddress(state, members, address)
 	c.compareHistory(address)
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -146,7 +148,11 @@ func (p *process) newSeedLookup() *seedLookup {
 }
 
 func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
-	connection, err := p.authority.DialMember(seed)
+	return callSeed(ctx, p.authority.DialMember, seed, request)
+}
+
+func callSeed(ctx context.Context, dial func(string) (*grpc.ClientConn, error), seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
+	connection, err := dial(seed)
 	if err != nil {
 		return nil, err
 	}

@@ -229,7 +229,7 @@ func (p *process) listCertificateHosts() []string {
 func (p *process) start(ctx context.Context) error {
 	nodeID := platform.NodeID(p.identity.Node)
 	p.authority.JoinDigest = topology.State{Topology: p.identity.Topology}.GetJoinDigest(p.identity.Node)
-	p.histories = &historyComparer{process: p, ctx: ctx, lookup: p.newSeedLookup()}
+	p.histories = p.newHistoryComparer(ctx)
 	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.listCertificateHosts()...)
 	if err != nil {
 		return err
@@ -237,7 +237,7 @@ func (p *process) start(ctx context.Context) error {
 	transportOptions := transport.Options{
 		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
 		GetDialTLS: func() *tls.Config { return certificate.NewPeerClientConfig(0) }, GetAcceptTLS: certificate.NewPeerServerConfig,
-		CheckRoot: p.authority.CheckRoot, IdentifyPeer: p.identifyPeer, Logger: p.logger,
+		CheckRoot: p.authority.CheckRoot, IdentifyPeer: p.identifyPeer, OnUntrustedPeer: p.histories.offerTopology, Logger: p.logger,
 	}
 	p.runtime = platform.NewSystem(p.fail)
 	p.tracer = tracing.NewTracer(p.runtime.MonotonicTime)
