@@ -10,7 +10,10 @@
 
 **Fix.** Each `plan` and `apply` lists the earlier registrations, and compares the ticket's last one. A new ticket corrects the relapse.
 
-**Cost.** That listing, also for the simplest incident. It reads the reserved account's history, in the archive too.
+**Two regressions.** Another independent tester (a model) showed that an unreachable archive then stopped every plan, and that a ticket which 57a4dd7e had applied for two intervals could not be continued.
+A failed listing is now only a warning unless other tickets may share units, and a ticket that the feed already has is not compared: `checkUnreadableEarlierTicketsAreSkipped`, `checkRegisteredLaterStartContinues`.
+
+**Cost.** That listing, until the ticket has registered. It reads the reserved account's history, in the archive too. During an outage of that, each such command waits 30 s, and a later start is again noticed only at the first account that was corrected before.
 
 **Test.** `checkLaterStartIsRefused` in `TestCorrections`.
 

@@ -98,7 +98,7 @@ func (a *applier) sendTransaction(ctx context.Context, pending *task, request *m
 // checkConcurrentCorrection fails unless the next round will find record, which has used the request ID, as a correction in the feed.
 func (a *applier) checkConcurrentCorrection(pending *task, record *meridianv1.TransactionRecord) error {
 	if _, isCorrection := parseMetadata(record, kindCorrection); !isCorrection || record.Timestamp < a.selection.StartTimestamp {
-		return fmt.Errorf("transaction %d has used ticket %q for account %d, and is no correction of this selection: use a new ticket", record.TransactionId, a.ticket, pending.account)
+		return fmt.Errorf("transaction %d has used ticket %q for account %d, and is no correction of this selection: give the ticket's earliest --since if it has corrections from before this one, or else use a new ticket", record.TransactionId, a.ticket, pending.account)
 	}
 	return nil
 }

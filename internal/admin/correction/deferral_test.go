@@ -123,6 +123,17 @@ func checkTaxedExchangeIsASale(c *testCase) {
 	c.expectDeferrals(1, "no unit price")
 }
 
+// The escrow cannot both act for the issuer and keep a tax.
+func checkTaxToTheEscrowIsDeferred(c *testCase) {
+	acceptor, escrow := client.Party{Account: c.second}, c.getEscrow().Account
+	acceptance, err := contract.NewExchangeAcceptance(acceptor, c.offerStacks(contract.Exchange{Currency: 1, Price: 1000}, c.mintFaultyOre(c.first, 10)))
+	c.commitStep(acceptance.Pay(c.second, escrow, 1, 100), err)
+	request := c.offerStacks(contract.Exchange{Currency: 1, Reward: 1000, Requested: []client.Stack{{Type: c.ore, Quantity: 10}}})
+	acceptance, err = contract.NewExchangeAcceptance(acceptor, request, c.findItem(c.second, c.mintFaultyOre(c.second, 10)))
+	c.commitStep(acceptance.Pay(c.second, escrow, 1, 100), err)
+	c.expectDeferrals(2, "no unit price")
+}
+
 func checkBundleIsDeferred(c *testCase) {
 	faulty := c.mintFaultyOre(c.first, 10)
 	open := c.offerStacks(contract.Exchange{Currency: 1, Price: 1000}, faulty, c.mintStack(c.first, c.ship, 1, 0))

@@ -25,7 +25,7 @@ func (t *trace) recordTicket(stored metadata, recordPosition position, isRegistr
 	switch {
 	case t.isAuxiliary:
 	case stored.Ticket == t.ticket:
-		if t.isWithinSelection(stored) {
+		if t.hasOwnRecord = true; t.isWithinSelection(stored) {
 			t.ownPositions = append(t.ownPositions, recordPosition)
 		}
 	case isRegistration || len(t.otherRegistrations[stored.Ticket]) == 0:
@@ -56,18 +56,21 @@ func (t *trace) newAuxiliaryTrace(stored metadata) *trace {
 // each other ticket that was last applied before then, since that may have left faulty units. Such a ticket has claimed no mint after its
 // last registration. Those traces are needed only once there is a claim that older units could share.
 func (t *trace) loadEarlierTickets(ctx context.Context) error {
-	if t.earlierTickets == nil {
-		if err := t.readEarlierTickets(ctx); err != nil {
-			return err
+	canShareUnits := func(claimed conversion) bool { return claimed.hasInputs }
+	hasClaims := len(t.remainders) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(t.conversions)), canShareUnits)
+	if t.earlierTickets == nil && (hasClaims || !t.hasOwnRecord && t.listingError == nil) {
+		// An outage of the archive must not stop a correction that can share no units with those tickets.
+		if t.listingError = t.readEarlierTickets(ctx); t.listingError != nil && (hasClaims || ctx.Err() != nil) {
+			return t.listingError
 		}
 	}
-	if own, isApplied := t.earlierTickets[t.ticket]; isApplied {
+	// A ticket that the feed has was accepted with a later start by an earlier release, and may be continued.
+	if own, isApplied := t.earlierTickets[t.ticket]; isApplied && !t.hasOwnRecord {
 		if err := t.checkSelection(own.metadata); err != nil {
 			return err
 		}
 	}
-	canShareUnits := func(claimed conversion) bool { return claimed.hasInputs }
-	if len(t.earlierTraces) > 0 || len(t.remainders) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(t.conversions)), canShareUnits) {
+	if len(t.earlierTraces) > 0 || !hasClaims {
 		return nil
 	}
 	for ticket, earlier := range t.earlierTickets {

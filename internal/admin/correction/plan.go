@@ -31,7 +31,7 @@ type Plan struct {
 	Steps          []Step            `json:"steps"`
 	// The remaining fields are only a report. Apply ignores them.
 	Deferrals []Deferral `json:"deferrals,omitempty"`
-	// Warnings names the mints that the selection may have missed.
+	// Warnings names the mints that the selection may have missed, and a check that was skipped.
 	Warnings []string `json:"warnings,omitempty"`
 	// Reversals has the reasons for the steps and for the ticket's earlier corrections, which together are their sum.
 	Reversals []*Reversal `json:"reversals,omitempty"`
@@ -135,10 +135,13 @@ func (t *trace) buildCheckedPlan(ctx context.Context) (*Plan, error) {
 	return plan, err
 }
 
-// listWarnings names the parts of the interval in which a credential's mints may have another ID, or none.
+// listWarnings names a check that was skipped, and the parts of the interval in which a credential's mints may have another ID, or none.
 func (t *trace) listWarnings(ctx context.Context) (warnings []string, _ error) {
+	if t.listingError != nil {
+		warnings = append(warnings, fmt.Sprintf("if this ticket was applied before --since, use a new one or its earlier --since; that is unchecked: %v", t.listingError))
+	}
 	if len(t.selection.CredentialIDs) == 0 {
-		return nil, nil
+		return warnings, nil
 	}
 	if t.unattributedCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d transactions with mints are from before cluster version 6 and have no credential ID, so --credential-id omits them", t.unattributedCount))

@@ -208,3 +208,31 @@ func checkHashedItemListCanBeExtended(c *testCase) {
 		c.Fatalf("error %v, expected the refusal of a list without the first item", err)
 	}
 }
+
+// Release 57a4dd7e has accepted the ticket for a second interval.
+func checkRegisteredLaterStartContinues(c *testCase) {
+	c.registerTicket(c.Name(), c.selection)
+	c.selection.StartTimestamp = c.mintFunds(1, c.third+1)
+	accepted, err := newTrace(c.operator, c.Name(), c.selection)
+	c.requireNoError(err)
+	accepted.earlierTickets = map[tickets.ID]earlierTicket{}
+	c.requireNoError((&applier{trace: accepted}).registerSelection(c.Context()))
+	c.call(newTransaction(c.first, "consume").BurnItem(c.first, c.mintFaultyOre(c.first, 10), 1).Request())
+	c.applyCompletely()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// A closed client fails the listing, as an unreachable archive does.
+func checkUnreadableEarlierTicketsAreSkipped(c *testCase) {
+	closed := c.dialRole("operator")
+	closed.Close()
+	own, err := newTrace(closed, c.Name(), c.selection)
+	c.requireNoError(err)
+	c.requireNoError(own.loadEarlierTickets(c.Context()))
+	if warnings, err := own.listWarnings(c.Context()); err != nil || len(warnings) != 1 {
+		c.Fatalf("the warnings are %q (error %v), expected one", warnings, err)
+	}
+	if own.claimRemainder(claimKey{}, remainder{1, 2}); own.loadEarlierTickets(c.Context()) == nil {
+		c.Fatal("a trace with a divided stack has ignored the earlier tickets, expected an error")
+	}
+}

@@ -146,9 +146,12 @@ type trace struct {
 	ownPositions       []position
 	// earlierTraces has a trace of each other ticket's mints up to its last registration before the start of selection.
 	earlierTraces map[tickets.ID]*trace
-	// earlierTickets is nil until those registrations have been read.
+	// earlierTickets is nil until those registrations have been read. listingError says why they could not be.
 	earlierTickets map[tickets.ID]earlierTicket
-	isAuxiliary    bool
+	listingError   error
+	// hasOwnRecord is true once the feed has had a registration or a correction of the ticket.
+	hasOwnRecord bool
+	isAuxiliary  bool
 	// isIncludedItemHash has the stored hashes of the ticket's item lists with which that of selection starts.
 	isIncludedItemHash map[ID]bool
 	// hasMintAfterEnd is true once the trace has seen a mint that only the end of selection excludes.

@@ -98,6 +98,12 @@ func (t *trace) readStoredIssuer(ctx context.Context, record *meridianv1.Transac
 	if roles := findContractRoles(record, 0); index < 0 || roles.issuer != roles.escrow {
 		return 0, nil
 	}
+	// An escrow that is paid has income of its own, so it does not only act for the issuer.
+	if slices.ContainsFunc(record.Effects, func(effect *meridianv1.Effect) bool {
+		return effect.Type == moneySent && effect.Counterparty == record.Effects[index].Account
+	}) {
+		return 0, nil
+	}
 	found, err := t.readAttributeChanges(ctx, record.Effects[index].ItemId)
 	var stored struct {
 		Kind  string
