@@ -189,7 +189,7 @@ func (p *legacyPlan) addPart(key accountChangeKey, timestamp int64, isDeferred b
 // addShares adds the part of amount for units, which are among arrivedQuantity of the total units that amount is for.
 func (p *legacyPlan) addShares(key accountChangeKey, at position, amount *big.Int, units *legacyUnits, arrivedQuantity, total *big.Int) {
 	getPart := func(quantity *big.Int) *big.Int { return getShare(amount, new(big.Rat).SetFrac(quantity, total)) }
-	p.addPart(key, at.timestamp, false, getPart(&units.minCovered), getPart(new(big.Int).Sub(arrivedQuantity, &units.maxDeferred)))
+	p.addPart(key, at.timestamp, false, getPart(&units.minCovered), new(big.Int).Sub(getPart(arrivedQuantity), getPart(&units.maxDeferred)))
 	p.addPart(key, at.timestamp, true, getPart(&units.minDeferred), getPart(&units.maxDeferred))
 }
 

@@ -89,12 +89,16 @@ func (s *signedBounds) getNetRange() amountRange {
 }
 
 // legacyParts divides what a legacy plan has found due for one key into the parts that the present rules cover and defer.
-type legacyParts struct{ covered, deferred signedBounds }
+type legacyParts struct {
+	covered, deferred signedBounds
+	// termCount bounds the difference from the plan's own rounding.
+	termCount int64
+}
 
 // addPart adds a term between certain and possible, which has the same sign and is at least as far from 0.
 func (l *legacyParts) addPart(isDeferred bool, certain, possible *big.Int) {
 	bounds := &l.covered
-	if isDeferred {
+	if l.termCount++; isDeferred {
 		bounds = &l.deferred
 	}
 	if possible.Sign() > 0 {
@@ -116,19 +120,32 @@ func (l *legacyParts) getNetRange() amountRange {
 	return amountRange{covered.low.Add(covered.low, deferred.low), covered.high.Add(covered.high, deferred.high)}
 }
 
+// mayAddUpTo reports whether the plan's net change can have been amount.
+func (l *legacyParts) mayAddUpTo(amount *big.Int) bool {
+	return new(big.Int).Sub(l.getNetRange().clampAmount(amount), amount).CmpAbs(big.NewInt(l.termCount)) <= 0
+}
+
+// findPartialRange returns the range of the deferred part of applied, a net change that may have any share of each part.
+func (l *legacyParts) findPartialRange(applied *big.Int) amountRange {
+	return l.limitToDeferredPart(amountRange{new(big.Int).Sub(applied, &l.covered.maxCredit), new(big.Int).Sub(applied, &l.covered.minDebit)})
+}
+
 // findRetainedRange returns the range of the deferred part of applied, the net change that the plan has made.
 func (l *legacyParts) findRetainedRange(applied *big.Int) amountRange {
-	subtractCovered := func(covered *big.Int) *big.Int { return new(big.Int).Sub(applied, covered) }
-	// A short wallet or an operator may have lowered the net change, at the expense of any part.
-	retained := amountRange{subtractCovered(&l.covered.maxCredit), subtractCovered(&l.covered.minDebit)}
-	if least := l.getNetRange().clampAmount(new(big.Int)); applied.CmpAbs(least) >= 0 && applied.Sign()*least.Sign() >= 0 {
-		// Nothing shows that it was lowered, so the deferred part is whole, as far as the covered parts in the plan leave room for that.
-		deferred := l.deferred.getNetRange()
-		retained = amountRange{
-			amountRange{retained.low, subtractCovered(&l.covered.maxDebit)}.clampAmount(deferred.low),
-			amountRange{subtractCovered(&l.covered.minCredit), retained.high}.clampAmount(deferred.high),
-		}
+	if least := l.getNetRange().clampAmount(new(big.Int)); applied.CmpAbs(least) < 0 || applied.Sign()*least.Sign() < 0 {
+		// A short wallet or an operator has lowered the net change, at the expense of any part.
+		return l.findPartialRange(applied)
 	}
+	// The deferred part is whole, as far as the covered parts in the plan leave room for that.
+	subtractCovered := func(covered *big.Int) *big.Int { return new(big.Int).Sub(applied, covered) }
+	deferred := l.deferred.getNetRange()
+	return l.limitToDeferredPart(amountRange{
+		amountRange{subtractCovered(&l.covered.maxCredit), subtractCovered(&l.covered.maxDebit)}.clampAmount(deferred.low),
+		amountRange{subtractCovered(&l.covered.minCredit), subtractCovered(&l.covered.minDebit)}.clampAmount(deferred.high),
+	})
+}
+
+func (l *legacyParts) limitToDeferredPart(retained amountRange) amountRange {
 	if retained.isExact() {
 		// The record decides it, also where the plan has rounded differently.
 		return retained
@@ -152,10 +169,19 @@ func (r *reversal) findRetainedRanges(ctx context.Context) (map[accountChangeKey
 			case !parts.hasDeferredPart() || timestamp < corrections.legacyPlanTimestamp:
 			case timestamp == corrections.legacyPlanTimestamp, net.isExact() && net.containsAmount(applied):
 				ranges[key] = parts.findRetainedRange(applied)
-			case net.containsAmount(applied):
+			default:
 				// The account has no record of this plan. Its step was not applied, or it had none since its parts cancelled out.
-				unapplied, netted := cmp.Or(ranges[key], amountRange{new(big.Int), new(big.Int)}), parts.findRetainedRange(applied)
-				ranges[key] = amountRange{getMin(unapplied.low, netted.low), getMax(unapplied.high, netted.high)}
+				retained, hasRange := ranges[key]
+				if !hasRange && corrections.legacyTotal != nil && corrections.legacyPlanTimestamp == 0 {
+					// Plans with narrower flags have had some of the parts.
+					retained = parts.findPartialRange(applied)
+				} else if !hasRange {
+					retained = amountRange{new(big.Int), new(big.Int)}
+				}
+				if netted := parts.findRetainedRange(applied); parts.mayAddUpTo(applied) {
+					retained = amountRange{getMin(retained.low, netted.low), getMax(retained.high, netted.high)}
+				}
+				ranges[key] = retained
 			}
 		}
 	}

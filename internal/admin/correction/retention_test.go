@@ -26,6 +26,8 @@ func TestFurtherPlansOfALegacyTicket(t *testing.T) {
 		"a sale between a plan and its apply stays reversed":       checkSaleBeforeLegacyApplyStaysReversed,
 		"a later sale to a vendor leaves nothing undecided":        checkLaterVendorSaleLeavesNothingUndecided,
 		"a burn stands that a wider legacy plan has kept":          checkBurnBeforeWiderLegacyPlanStands,
+		"a refund stands whose wider step was not applied":         checkRefundBeforeUnappliedWiderStepStands,
+		"a rounding hides no netted step":                          checkRoundingHidesNoNettedStep,
 		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
 	} {
 		index += 10
@@ -180,15 +182,43 @@ func checkLaterVendorSaleLeavesNothingUndecided(c *testCase) {
 	c.expectDeferrals(1, "no unit price")
 }
 
-func checkBurnBeforeWiderLegacyPlanStands(c *testCase) {
+// burnUnderNarrowerFlags reverses a sale that only rule version 0 prices. A wider plan then charges c.third a bounty, and no other account.
+func (c *testCase) burnUnderNarrowerFlags(buyerBounty int64) {
 	itemID := c.mintFaultyOre(c.first, 10)
 	c.call(c.newSale(itemID, 300).SetClaim(c.first, 7, c.first).Request())
 	planTimestamp := c.mintFunds(1, c.third+1)
 	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
 	c.call(c.newLegacyStep(c.second, planTimestamp).BurnStack(c.second, itemID).MintMoney(c.second, 1, 300).Request())
 	c.selection.Reasons = append(c.selection.Reasons, c.selection.Reasons[0]+1)
-	c.call(newTransaction(c.third, "bounty").SetReason(c.selection.Reasons[1]).MintMoney(c.third, 1, 50).Request())
+	bounty := newTransaction(c.third, "bounty").SetReason(c.selection.Reasons[1]).MintMoney(c.third, 1, 50)
+	if buyerBounty > 0 {
+		bounty.MintMoney(c.second, 1, buyerBounty)
+	}
+	c.call(bounty.Request())
 	c.call(c.newLegacyCorrection(c.third).BurnMoney(c.third, 1, 50).Request())
+}
+
+func checkBurnBeforeWiderLegacyPlanStands(c *testCase) {
+	c.burnUnderNarrowerFlags(0)
 	c.expectDeferrals(1, "burned earlier, and not restored")
 	c.expectState("0/10000 0/10000 0/10000")
+}
+
+func checkRefundBeforeUnappliedWiderStepStands(c *testCase) {
+	c.burnUnderNarrowerFlags(50)
+	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// c.second has bought three units for 1,000, and got 1,000 for them, so the plan has no step for that account.
+func checkRoundingHidesNoNettedStep(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 3)
+	c.call(c.newSale(itemID, 1000).Request())
+	c.call(newTransaction(c.second, "vendor").BurnItem(c.second, itemID, 1).MintMoney(c.second, 1, 900).SetClaim(c.second, 7, c.second).Request())
+	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, 100).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 1000).Request())
+	c.applyCompletely()
+	if seller, buyer := c.getBalance(c.first), c.getBalance(c.second); seller > 10_001 || seller < 10_000 || buyer != 10_000 {
+		c.Fatalf("the seller has %d and the buyer %d, expected 10000 each, within a rounding of 1 for the seller", seller, buyer)
+	}
 }
