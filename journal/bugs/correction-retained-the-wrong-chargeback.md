@@ -54,6 +54,7 @@ That tester's fuzzer then broke one bound, in 1 of 550 histories: the old `apply
 It also showed that a sale to a vendor after that correction added a needless range, and that a burn was restored if 57a4dd7e had made it under narrower flags than its last ones. Both are fixed.
 A last tester found that the second fix kept the burn and took its refund back, if the account's wider step had not been applied: the changes of narrower plans now get a range too.
 And a rounding of 1 made a step whose parts had cancelled out look unapplied, so that comparison allows 1 for each term.
+The covered and the deferred units were also rounded apart, so both halves of a job's contract item became 0, and half of its restored inputs were charged back. Only their sum is rounded now.
 
 **Cost.** One pass over the origins for each plan that 57a4dd7e has applied with the same flags, and none otherwise. About 60 bytes for each transfer and each selected mint of money.
 An undecided amount stays listed after an operator has settled it. Units that were consumed before the earlier plan still count in the upper bounds, so some listed ranges are wider than the history requires.

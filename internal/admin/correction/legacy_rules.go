@@ -79,14 +79,19 @@ type accountChangeKey struct {
 // legacyUnits counts the units of one origin whose past a legacy plan has reversed.
 type legacyUnits struct {
 	// minCovered is a lower bound of those that the present rules account for. The others have ended in a deferred sale to a vendor.
-	minCovered, minDeferred, maxDeferred big.Int
+	minCovered, minDeferred, maxDeferred big.Rat
 	// isDeferred is true if the plan deferred all of them, and mayBeDeferred if the record does not decide that.
 	isDeferred, mayBeDeferred bool
 }
 
-func (u *legacyUnits) addUnits(added *legacyUnits, quantity int64, total *big.Int) {
-	for _, pair := range [][2]*big.Int{{&u.minCovered, &added.minCovered}, {&u.minDeferred, &added.minDeferred}, {&u.maxDeferred, &added.maxDeferred}} {
-		pair[0].Add(pair[0], getShare(big.NewInt(quantity), new(big.Rat).SetFrac(pair[1], total)))
+// addUnits adds share of added. Rule version 0 rounded the sum of the covered and the deferred units down, so each of them may be a fraction.
+func (u *legacyUnits) addUnits(added *legacyUnits, share *big.Rat) {
+	u.maxDeferred.Add(&u.maxDeferred, new(big.Rat).Mul(&added.maxDeferred, share))
+	if sum := new(big.Rat).Add(&added.minCovered, &added.minDeferred); sum.Sign() != 0 {
+		roundedShare := new(big.Rat).SetInt(getShare(big.NewInt(1), new(big.Rat).Mul(sum, share)))
+		roundedShare.Quo(roundedShare, sum)
+		u.minCovered.Add(&u.minCovered, new(big.Rat).Mul(&added.minCovered, roundedShare))
+		u.minDeferred.Add(&u.minDeferred, new(big.Rat).Mul(&added.minDeferred, roundedShare))
 	}
 }
 
@@ -119,14 +124,15 @@ func (r *reversal) computeLegacyPlan(ctx context.Context, timestamp int64) (*leg
 	}
 	for _, corrected := range r.correctedLots {
 		if corrected.legacyPlanTimestamp != 0 && corrected.legacyPlanTimestamp <= timestamp {
-			addInt64(&p.units[corrected.origin].minCovered, corrected.quantity)
+			covered := &p.units[corrected.origin].minCovered
+			covered.Add(covered, new(big.Rat).SetInt64(corrected.quantity))
 		}
 	}
 	for _, source := range slices.Backward(r.origins) {
 		if source.craft != nil {
 			p.addCraft(source)
 		} else if source.previous != nil {
-			p.units[source.previous].addUnits(p.units[source], 1, big.NewInt(1))
+			p.units[source.previous].addUnits(p.units[source], big.NewRat(1, 1))
 			p.addSale(source)
 		}
 	}
@@ -188,8 +194,10 @@ func (p *legacyPlan) addPart(key accountChangeKey, timestamp int64, isDeferred b
 
 // addShares adds the part of amount for units, which are among arrivedQuantity of the total units that amount is for.
 func (p *legacyPlan) addShares(key accountChangeKey, at position, amount *big.Int, units *legacyUnits, arrivedQuantity, total *big.Int) {
-	getPart := func(quantity *big.Int) *big.Int { return getShare(amount, new(big.Rat).SetFrac(quantity, total)) }
-	p.addPart(key, at.timestamp, false, getPart(&units.minCovered), new(big.Int).Sub(getPart(arrivedQuantity), getPart(&units.maxDeferred)))
+	getPart := func(quantity *big.Rat) *big.Int {
+		return getShare(amount, new(big.Rat).Quo(quantity, new(big.Rat).SetInt(total)))
+	}
+	p.addPart(key, at.timestamp, false, getPart(&units.minCovered), new(big.Int).Sub(getPart(new(big.Rat).SetInt(arrivedQuantity)), getPart(&units.maxDeferred)))
 	p.addPart(key, at.timestamp, true, getPart(&units.minDeferred), getPart(&units.maxDeferred))
 }
 
@@ -200,8 +208,8 @@ func (p *legacyPlan) addSale(source *origin) {
 	}
 	if source.isUnpriced {
 		// The retained burns have no price in the present rules, so their refunds are deferred.
-		retained := getShare(big.NewInt(1), &source.undoneQuantity)
-		certain := getMin(retained, &units.minCovered)
+		retained := &source.undoneQuantity
+		certain := slices.MinFunc([]*big.Rat{retained, &units.minCovered}, (*big.Rat).Cmp)
 		units.minDeferred.Add(&units.minDeferred, certain)
 		units.maxDeferred.Add(&units.maxDeferred, retained)
 		units.minCovered.Sub(&units.minCovered, certain)
@@ -225,10 +233,10 @@ func (p *legacyPlan) addCraft(source *origin) {
 			certain = quantity
 		}
 		if p.isDeferredCraft(source) && made.position.timestamp <= p.applyTimestamp {
-			units.minDeferred.Set(certain)
-			units.maxDeferred.Set(quantity)
+			units.minDeferred.SetInt(certain)
+			units.maxDeferred.SetInt(quantity)
 		} else {
-			units.minCovered.Set(certain)
+			units.minCovered.SetInt(certain)
 		}
 	} else if p.findCraftShare(source).Cmp(big.NewRat(1, 1)) == 0 {
 		// The present rules reverse all of it, and its past, also for the outputs that are deferred.
@@ -241,7 +249,7 @@ func (p *legacyPlan) addCraft(source *origin) {
 	}
 	for _, burned := range made.inputs {
 		for _, faulty := range burned.lots {
-			p.units[faulty.origin].addUnits(units, faulty.quantity, quantity)
+			p.units[faulty.origin].addUnits(units, new(big.Rat).SetFrac(big.NewInt(faulty.quantity), quantity))
 		}
 		if made.position.timestamp <= p.applyTimestamp && made.outputQuantity.Sign() != 0 && hasCleanUnits(burned) {
 			p.inputs = append(p.inputs, legacyInput{burned, source})

@@ -28,6 +28,7 @@ func TestFurtherPlansOfALegacyTicket(t *testing.T) {
 		"a burn stands that a wider legacy plan has kept":          checkBurnBeforeWiderLegacyPlanStands,
 		"a refund stands whose wider step was not applied":         checkRefundBeforeUnappliedWiderStepStands,
 		"a rounding hides no netted step":                          checkRoundingHidesNoNettedStep,
+		"the inputs behind a single intermediate stay restored":    checkRestorationBehindSingleIntermediateStands,
 		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
 	} {
 		index += 10
@@ -167,6 +168,18 @@ func checkRestorationBehindVendorSaleStands(c *testCase) {
 	shipID := c.craftShip(c.mintStack(c.first, c.ore, 50, 0), c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
 	c.call(newTransaction(c.first, "vendor").BurnStack(c.first, shipID).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
 	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 700).MintItem(client.Stack{Type: c.ore, Quantity: 50}, client.Destination{Account: c.first}).Request())
+	c.expectUndecidedAmounts()
+	c.expectState("50/10000 0/10000 0/10000")
+}
+
+// The ship stands for a job's contract item: half of it is covered, and half is deferred.
+func checkRestorationBehindSingleIntermediateStands(c *testCase) {
+	shipID := c.craftShip(c.mintStack(c.first, c.ore, 50, 0), c.mintStack(c.first, c.blueprint, 1, c.selection.Reasons[0]))
+	craft := newTransaction(c.first, "craft").BurnStack(c.first, shipID).MintItem(client.Stack{Type: c.ship, Quantity: 10}, client.Destination{Account: c.first})
+	outputID := c.call(craft.Request()).Action.CreatedItemIds[0]
+	c.call(newTransaction(c.first, "vendor").BurnItem(c.first, outputID, 5).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	correction := c.newLegacyCorrection(c.first).BurnStack(c.first, outputID).BurnMoney(c.first, 1, 700)
+	c.call(correction.MintItem(client.Stack{Type: c.ore, Quantity: 50}, client.Destination{Account: c.first}).Request())
 	c.expectUndecidedAmounts()
 	c.expectState("50/10000 0/10000 0/10000")
 }
