@@ -55,6 +55,7 @@ It also showed that a sale to a vendor after that correction added a needless ra
 A last tester found that the second fix kept the burn and took its refund back, if the account's wider step had not been applied: the changes of narrower plans now get a range too.
 And a rounding of 1 made a step whose parts had cancelled out look unapplied, so that comparison allows 1 for each term.
 The covered and the deferred units were also rounded apart, so both halves of a job's contract item became 0, and half of its restored inputs were charged back. Only their sum is rounded now.
+The differential test then showed a reseller of burned units whose step had been deleted. It was charged its proceeds, while the refund of its unpriced purchase stayed deferred. That refund now widens its range.
 
 **Cost.** One pass over the origins for each plan that 57a4dd7e has applied with the same flags, and none otherwise. About 60 bytes for each transfer and each selected mint of money.
 An undecided amount stays listed after an operator has settled it. Units that were consumed before the earlier plan still count in the upper bounds, so some listed ranges are wider than the history requires.

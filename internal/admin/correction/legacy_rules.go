@@ -206,6 +206,7 @@ func (p *legacyPlan) addSale(source *origin) {
 	if sent == nil || sent.legacySale.quantity == 0 || units.isDeferred {
 		return
 	}
+	sold, arrivedQuantity := sent.legacySale, big.NewInt(source.arrivedQuantity)
 	if source.isUnpriced {
 		// The retained burns have no price in the present rules, so their refunds are deferred.
 		retained := &source.undoneQuantity
@@ -213,8 +214,9 @@ func (p *legacyPlan) addSale(source *origin) {
 		units.minDeferred.Add(&units.minDeferred, certain)
 		units.maxDeferred.Add(&units.maxDeferred, retained)
 		units.minCovered.Sub(&units.minCovered, certain)
+		refund := &getOrCreate(p.parts, walletKey{sold.buyer, sold.currency}.getChangeKey()).unpricedRefund
+		refund.Add(refund, getShare(big.NewInt(sold.value), new(big.Rat).Quo(retained, big.NewRat(sold.quantity, 1))))
 	}
-	sold, arrivedQuantity := sent.legacySale, big.NewInt(source.arrivedQuantity)
 	p.addShares(walletKey{sold.buyer, sold.currency}.getChangeKey(), sent.position, big.NewInt(sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
 	p.addShares(walletKey{sold.seller, sold.currency}.getChangeKey(), sent.position, big.NewInt(sold.fee-sold.value), units, arrivedQuantity, big.NewInt(sold.quantity))
 }

@@ -91,6 +91,8 @@ func (s *signedBounds) getNetRange() amountRange {
 // legacyParts divides what a legacy plan has found due for one key into the parts that the present rules cover and defer.
 type legacyParts struct {
 	covered, deferred signedBounds
+	// unpricedRefund is the deferred refund of the retained burns. The account may be owed that even if its step was not applied.
+	unpricedRefund big.Int
 	// termCount bounds the difference from the plan's own rounding.
 	termCount int64
 }
@@ -176,7 +178,7 @@ func (r *reversal) findRetainedRanges(ctx context.Context) (map[accountChangeKey
 					// Plans with narrower flags have had some of the parts.
 					retained = parts.findPartialRange(applied)
 				} else if !hasRange {
-					retained = amountRange{new(big.Int), new(big.Int)}
+					retained = amountRange{new(big.Int), &parts.unpricedRefund}
 				}
 				if netted := parts.findRetainedRange(applied); parts.mayAddUpTo(applied) {
 					retained = amountRange{getMin(retained.low, netted.low), getMax(retained.high, netted.high)}

@@ -29,6 +29,7 @@ func TestFurtherPlansOfALegacyTicket(t *testing.T) {
 		"a refund stands whose wider step was not applied":         checkRefundBeforeUnappliedWiderStepStands,
 		"a rounding hides no netted step":                          checkRoundingHidesNoNettedStep,
 		"the inputs behind a single intermediate stay restored":    checkRestorationBehindSingleIntermediateStands,
+		"a reseller is not charged without its unpriced refund":    checkUnpaidUnpricedRefundOffsetsChargeback,
 		"the inputs of goods that a vendor bought stay restored":   checkRestorationBehindVendorSaleStands,
 	} {
 		index += 10
@@ -114,6 +115,18 @@ func checkLegacyRefundOfUnpricedSaleStands(c *testCase) {
 	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
 	c.call(c.newLegacyStep(c.third, planTimestamp).BurnStack(c.third, itemID).MintMoney(c.third, 1, 300).Request())
 	c.expectUndecidedAmounts()
+	c.expectState("0/10000 0/10000 0/10000")
+}
+
+// The step of c.second, a refund of 300 and a chargeback of 400, was not applied.
+func checkUnpaidUnpricedRefundOffsetsChargeback(c *testCase) {
+	itemID := c.mintFaultyOre(c.first, 10)
+	c.call(c.newSale(itemID, 300).SetClaim(c.first, 7, c.first).Request())
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, itemID, client.Destination{Account: c.third}).Pay(c.third, c.second, 1, 400).Request())
+	planTimestamp := c.mintFunds(1, c.third+1)
+	c.call(c.newLegacyStep(c.first, planTimestamp).BurnMoney(c.first, 1, 300).Request())
+	c.call(c.newLegacyStep(c.third, planTimestamp).BurnStack(c.third, itemID).MintMoney(c.third, 1, 400).Request())
+	c.expectUndecidedAmounts("-300 and +0")
 	c.expectState("0/10000 0/10000 0/10000")
 }
 
