@@ -106,6 +106,9 @@ With two or three admitted nodes, those exited and all others read 1,020. Three 
 **Fix.** After a handshake that fails for a certificate, the dialer asks that node at its client port to fetch its topology. Both fall back on the earlier keys, which both still trust there.
 A node whose obsolete history has rotated the keys exits, since the present nodes would never trust it. In the tester's schedule all six nodes then read 1,020, and in its mirror image nodes 1 to 3 exited.
 
+The same tester then rebooted a real voter beside such a history. Its lookup of its own address applied that history's keys, and its peers refused it until its next restart. The lookup now compares the branches first: `TestRebootedNodeTakesNoKeysOfAnotherHistory`.
+That schedule then showed that the old disks exited without telling the nodes that they had admitted, which went on answering. A node now tells them whenever a fetched topology shows that its own may be obsolete.
+
 **Cost.** One call every 2 s to each node that fails in that way. After `--finish` the two sides share no key, and no contact is possible: that is [the limit of the fork itself](#no-rule-prevents-the-fork-itself), and the images then accept only credentials that the real cluster has ended.
 
 **Tests.** `TestNodeWithoutSeedsGetsTheTopologyDuringARotation`, on real processes, and `TestNodeStopsIfItsObsoleteHistoryHasRotatedTheKeys`.

@@ -60,6 +60,20 @@ func (s State) compareHistory(other versioned) historyRelation {
 	}
 }
 
+// SelectAuthority returns the keys in another node's changes, or nil if those are of a history that is obsolete or conflicts with that of s.
+func (s State) SelectAuthority(changes *meridianv1.Topology) *meridianv1.AuthorityState {
+	if relation := s.compareHistory(changes); relation == historySupersedes || relation == historyConflicts {
+		return nil
+	}
+	return changes.Authority
+}
+
+// MayBeObsolete reports whether other is of another history, which supersedes that of s or conflicts with it.
+func (s State) MayBeObsolete(other *meridianv1.Topology) bool {
+	relation := s.compareHistory(other)
+	return relation == historyIsObsolete || relation == historyConflicts
+}
+
 // hasAlwaysLoggedBranches reports whether the cluster was created at clusterversion.Version5 or later. The release of that version
 // was the first to store the addresses of `meridian init`, of which there is at least one.
 func (s State) hasAlwaysLoggedBranches() bool { return len(s.Settings.GetClientAddresses()) > 0 }

@@ -211,3 +211,25 @@ func TestNodeStopsIfItsObsoleteHistoryHasRotatedTheKeys(t *testing.T) {
 		t.Errorf("node 1 exited with %v, expected an error about the rotation", exitError)
 	}
 }
+
+func TestRebootedNodeTakesNoKeysOfAnotherHistory(t *testing.T) {
+	settings, keys := &meridianv1.ClusterSettings{ClientAddresses: []string{"node1:7400"}}, &meridianv1.AuthorityState{Step: 2}
+	newBranches := func(version uint64, time int64) []*meridianv1.TopologyBranch {
+		return []*meridianv1.TopologyBranch{{Version: version, LogIndex: 30, ConfigurationIndex: 1, Time: time}}
+	}
+	for name, test := range map[string]struct {
+		own, other []*meridianv1.TopologyBranch
+		isTaken    bool
+	}{
+		"a later version":               {nil, nil, true},
+		"a later version with a branch": {nil, newBranches(20, 1), true},
+		"the present history":           {newBranches(10, 1), nil, true},
+		"an obsolete history":           {nil, newBranches(10, 1), false},
+		"a history that is in conflict": {newBranches(10, 1), newBranches(10, 2), false},
+	} {
+		own := State{&meridianv1.Topology{Version: 20, Settings: settings, Branches: test.own}}
+		if selected := own.SelectAuthority(&meridianv1.Topology{Version: 50, Branches: test.other, Authority: keys}); (selected != nil) != test.isTaken {
+			t.Errorf("%s: keys %v, expected any: %t", name, selected, test.isTaken)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string
 	addAddress := func(records *meridianv1.Topology) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		err = errors.Join(err, p.authority.ApplyState(records.Authority))
+		err = errors.Join(err, p.authority.ApplyState(p.cached.SelectAuthority(records)))
 		address := topology.State{Topology: records}.FindNode(p.identity.Node).GetLocation().GetPeerAddress()
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)

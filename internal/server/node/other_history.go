@@ -94,31 +94,39 @@ func (c *historyComparer) startTask(mutex *sync.Mutex, task func()) {
 	}
 }
 
-// announceHistory has the node at address compare its topology with this node's, and all nodes of state with that node's. Those that joined
-// an obsolete history may have no other contact with the present one.
+// announceHistory has the node at address compare its topology with this node's, and does the reverse.
 func (c *historyComparer) announceHistory(state topology.State, node platform.NodeID, address string) {
 	p := c.process
 	p.logger.Error("refused a node to which another history has given the ID of one of this history's nodes; one of the two began on old disks: "+
 		"erase no data directory, and see \"An obsolete history\" in docs/operations.md", "other_node", node, "address", address)
-	var members []string
-	for _, member := range state.Nodes {
-		if member.Id != p.identity.Node && member.Location != nil && member.State != meridianv1.NodeState_NODE_STATE_REMOVED {
-			members = append(members, member.Location.ClientAddress)
-		}
-	}
 	// The comparison may end this process, so it comes last.
 	c.sendAddress(state, []string{address}, p.location.ClientAddress)
-	c.sendAddress(state, members, address)
 	c.compareHistory(address)
 }
 
-// compareHistory passes the topology of the node at the client address to the agent, in the background.
+// compareHistory passes the topology of the node at the client address to the agent, in the background. If the node's own history may be
+// obsolete, it first has all nodes of that do the same: those that joined it may have no other contact with the present one.
 func (c *historyComparer) compareHistory(address string) {
 	c.startTask(&c.comparisonMutex, func() {
 		c.lookup.fetchChanges(c.ctx, []string{address}, &meridianv1.PeerAddresses{}, func(*meridianv1.PeerAddresses) {}, func(whole *meridianv1.Topology) {
-			if whole.GetSettings() != nil {
-				c.agent.Load().CompareTopology(whole)
+			if whole.GetSettings() == nil {
+				return
 			}
+			agent := c.agent.Load()
+			if state := agent.State(); state.MayBeObsolete(whole) {
+				c.sendAddress(state, c.listOtherMembers(state), address)
+			}
+			agent.CompareTopology(whole)
 		})
 	})
+}
+
+// listOtherMembers returns client addresses.
+func (c *historyComparer) listOtherMembers(state topology.State) (members []string) {
+	for _, member := range state.Nodes {
+		if member.Id != c.process.identity.Node && member.Location != nil && member.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			members = append(members, member.Location.ClientAddress)
+		}
+	}
+	return members
 }
