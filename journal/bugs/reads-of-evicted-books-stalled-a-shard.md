@@ -26,7 +26,7 @@ The script now delays others by 0.04 s.
 
 **Cause.** Such a read is logged, so it passed the queue above. A leader admits calls by their size, and logged the whole batch before the first load.
 
-**Fix.** These reads get a window and a lane on their coordinator, like [the calls that load accounts](../design/cold-memory.md). Its sample includes the books that they load. It never exceeds 256 accounts, because reads of resident books
+**A fix that was undone** (0f1d2839). These reads got a window and a lane on their coordinator, like [the calls that load accounts](../design/cold-memory.md). Its sample includes the books that they load. It never exceeds 256 accounts, because reads of resident books
 would otherwise open it for a burst. The queue above would not do: the book is usually on another shard, which cannot postpone a message. No replicated rule changes.
 
 Three nodes with 128 MiB and two processors had 100 books of 6,000 orders, at a load average of 80 on their ten cores. The figure is another credential's slowest mint, in two to four batches:
@@ -40,7 +40,10 @@ Three nodes with 128 MiB and two processors had 100 books of 6,000 orders, at a 
 **Cost.** A shard coordinates at most 256 such reads at a time, beyond four of each credential. Ten batches on books that need no load took 2.0 to 2.3 s instead of 1.0 to 1.3 s with one shard, and 1.8 to 2.4 s instead of 1.5 to 1.9 s with three.
 Reads of only a book or only accounts, and `list_orders`, are unaffected.
 
-**Still open: actions.** A rejected one loads its book too, and leaves it evictable. I counted those loads in the window of the actions without a session. The delays were 1.5 and 2.8 s, since other actions had opened that window, so I did not keep it.
+**Why it was undone.** Another independent tester (a model) slowed two of six nodes, and sent 2,500 reads a second of eight accounts and one of 60 empty books. Reads that touched no slow node then took a median of 4 s, against at most 0.1 s before.
+A read held its part of the one window while it waited for its book's shard. That takes only an ordinary fault, while the first bug takes a large batch on evicted books. A window for each book's shard might do, and was not built.
+
+**Also open: actions.** A rejected one loads its book too, and leaves it evictable. I counted those loads in the window of the actions without a session. The delays were 1.5 and 2.8 s, since other actions had opened that window, so I did not keep it.
 A fixed bound as for reads would also cap the orders of a hot book, and was not built. A coordinator cannot know whether another shard's book is resident.
 
-**Tests.** `TestLoggedReadsOfEvictedBooksLeaveTheLogToOthers` and `TestLoadsOfBooksNarrowTheWindowOfTheirReads` fail without the window. `TestKnownIssueActionsOnEvictedBooksHaveNoWindow` shows the rest.
+**Tests.** `TestKnownIssueLoggedReadsOfEvictedBooksHaveNoWindow` and `TestKnownIssueActionsOnEvictedBooksHaveNoWindow`.

@@ -67,10 +67,9 @@ type Call struct {
 	Commodity uint32
 	// Caller selects the call's share of the limits of the router and the leader.
 	Caller Caller
-	// WindowLegCount, HasSession, IsBookRead and StartPeriod belong to the leader that admits the call, for its windows of the accounts that calls may load.
+	// WindowLegCount, HasSession and StartPeriod belong to the leader that admits the call, for its windows of the accounts that calls may load.
 	WindowLegCount uint16
 	HasSession     bool
-	IsBookRead     bool
 	StartPeriod    uint32
 	// Deadline is on this node's platform.Runtime.MonotonicTime.
 	Deadline time.Duration

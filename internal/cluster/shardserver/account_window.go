@@ -17,17 +17,14 @@ const (
 	loadDecay         = 0.95
 	// A call counts in the period of ticksPerPeriod in which it started and in the next. A later one waits for a stalled shard.
 	ticksPerPeriod = 5
-	// maxBookReadLegCount bounds the window of book reads, which reads of resident books would otherwise open for a burst of loads.
-	maxBookReadLegCount = 256
 )
 
-// accountWindows bounds the calls that a leader has in flight, by what their books and their accounts without a lease are expected to load.
+// accountWindows bounds the calls that a leader has in flight, by what their accounts without a lease are expected to load.
 // A few bytes of a call can make its shards read and pin a large row a few rounds later, which the size of no entry predicts.
 // The shard's own accounts are the sample for all shards. The proposer's mutex protects all fields but countedLoads.
 type accountWindows struct {
 	// The wide calls and the players' transactions have windows of their own, since the narrow actions without a session would never leave them room.
-	// So have the logged reads of a book with accounts.
-	wide, narrow, player, bookRead accountWindow
+	wide, narrow, player accountWindow
 	// wideLegs is the WindowLegCount of the unanswered wide calls.
 	wideLegs  reservation.Usage
 	tickCount uint32
@@ -48,9 +45,6 @@ func (w *accountWindows) getWindow(call *routing.Call) *accountWindow {
 	if isWideCall(call) {
 		return &w.wide
 	}
-	if call.IsBookRead {
-		return &w.bookRead
-	}
 	if call.HasSession {
 		return &w.player
 	}
@@ -67,7 +61,6 @@ func (p *proposer) sampleAccountLoads(loads economy.CommandLoads) {
 		w.wide.addSample(w.countedLoads.Wide, loads.Wide)
 		w.narrow.addSample(w.countedLoads.Narrow, loads.Narrow)
 		w.player.addSample(w.countedLoads.Player, loads.Player)
-		w.bookRead.addSample(w.countedLoads.BookRead, loads.BookRead)
 		w.countedLoads = loads
 		p.scheduleAndUnlock()
 	}
@@ -84,7 +77,7 @@ func (p *proposer) ageAccountWindows() {
 	defer p.mutex.Unlock()
 	w := &p.deferred.windows
 	w.tickCount++
-	for _, window := range [...]*accountWindow{&w.wide, &w.narrow, &w.player, &w.bookRead} {
+	for _, window := range [...]*accountWindow{&w.wide, &w.narrow, &w.player} {
 		if window.accountCount, window.loadedBytes = loadDecay*window.accountCount, loadDecay*window.loadedBytes; w.tickCount%ticksPerPeriod == 0 {
 			window.startedLegCounts[w.getPeriod()%2] = 0
 		}
@@ -97,9 +90,7 @@ func (w *accountWindows) addCall(call *routing.Call, header command.Header) {
 	if command.IsWide(legCount) || hasSession {
 		legCount = command.CountUnleasedLegs(call.Payload)
 	}
-	call.IsBookRead = header.Type == command.TypeRead && header.UsesBook && !command.IsWide(legCount)
-	isWindowedAction := header.Type.IsAction() && (!hasSession || header.Type == command.TypeTransaction)
-	if call.Class != routing.ClassInteractive || !command.IsWide(legCount) && !isWindowedAction && !call.IsBookRead {
+	if call.Class != routing.ClassInteractive || !command.IsWide(legCount) && (hasSession && header.Type != command.TypeTransaction || !header.Type.IsAction()) {
 		return
 	}
 	if call.WindowLegCount, call.HasSession, call.StartPeriod = uint16(legCount), hasSession, 0; isWideCall(call) {
@@ -112,9 +103,6 @@ func (w *accountWindows) admitsCall(call *routing.Call) bool {
 	startedLegCount := window.startedLegCounts[0] + window.startedLegCounts[1]
 	if call.WindowLegCount == 0 || startedLegCount == 0 {
 		return true
-	}
-	if call.IsBookRead && startedLegCount+int(call.WindowLegCount) > maxBookReadLegCount {
-		return false
 	}
 	return float64(startedLegCount+int(call.WindowLegCount))*(window.loadedBytes+priorAccountCount*priorAccountBytes) <=
 		windowLoadBytes*(window.accountCount+priorAccountCount)

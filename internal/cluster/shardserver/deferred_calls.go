@@ -21,18 +21,17 @@ const (
 // The lanes of deferredCalls.
 const (
 	// wideLane has the interactive calls that are wide, playerLane the other transactions with a session that name an account
-	// without a lease, interactiveLane the other actions without a session, and bookReadLane the other logged reads of a book.
+	// without a lease, and interactiveLane the other actions without a session.
 	wideLane = iota
 	playerLane
 	interactiveLane
-	bookReadLane
 	bulkLane
 	laneCount
 )
 
 var (
-	laneClasses   = [laneCount]routing.Class{routing.ClassInteractive, routing.ClassInteractive, routing.ClassInteractive, routing.ClassInteractive, routing.ClassBulk}
-	lanePressures = [laneCount]memoryPressure{pressureCold, pressureFull, pressureCold, pressureFull, pressureBulk}
+	laneClasses   = [laneCount]routing.Class{routing.ClassInteractive, routing.ClassInteractive, routing.ClassInteractive, routing.ClassBulk}
+	lanePressures = [laneCount]memoryPressure{pressureCold, pressureFull, pressureCold, pressureBulk}
 )
 
 // deferredCalls holds admitted calls ahead of the proposer's queues, so that the work that loads or pins offline state is slowed at
@@ -69,8 +68,6 @@ func (p *proposer) selectLane(call *routing.Call, header command.Header) int {
 	switch {
 	case isWideCall(call) && p.getCredentialLoad(call) > int(call.WindowLegCount):
 		return wideLane
-	case call.IsBookRead && call.WindowLegCount != 0 && p.getCredentialLoad(call) > maxLightCallCount:
-		return bookReadLane
 	case header.SessionLocation != 0:
 		if call.WindowLegCount != 0 && !isWideCall(call) && p.getCredentialLoad(call) > maxLightCallCount {
 			return playerLane

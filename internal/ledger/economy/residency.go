@@ -73,17 +73,14 @@ type AccountLoads struct{ AccountCount, LoadedBytes int64 }
 
 // CommandLoads has the AccountLoads of the commands that are command.IsWide, and of the other actions without a session but imports.
 // Player has those of the other transactions with a session that name an account without a lease. Their leased accounts count too:
-// a shard would get no sample if all its players paid into one account of another shard. BookRead has those of the other
-// logged reads that name a book.
-type CommandLoads struct{ Wide, Narrow, Player, BookRead AccountLoads }
+// a shard would get no sample if all its players paid into one account of another shard.
+type CommandLoads struct{ Wide, Narrow, Player AccountLoads }
 
 func (l *CommandLoads) addCommand(c *command.Command, accountCount int, loadedBytes int64) {
 	var loads *AccountLoads
 	switch {
 	case command.IsWide(len(c.Legs)):
 		loads = &l.Wide
-	case c.Type == command.TypeRead && c.UsesBook():
-		loads = &l.BookRead
 	case c.Session.Location == 0 && c.Type.IsAction() && c.Type != command.TypeImport:
 		loads = &l.Narrow
 	case c.Type == command.TypeTransaction && slices.ContainsFunc(c.Legs, func(leg command.Leg) bool { return leg.Epoch == 0 }):
@@ -210,11 +207,6 @@ func (e *Economy) TrimAfterLoads() {
 // CountLoadedBytes returns the cost of all reads of accounts and their pages.
 func (e *Economy) CountLoadedBytes() int64 {
 	return e.residency.loadedBytes + e.pages.CountLoadedBytes()
-}
-
-// AddBookLoad counts the loadedBytes of the book of the logged read c with those of its accounts.
-func (e *Economy) AddBookLoad(c *command.Command, loadedBytes int64) {
-	e.residency.loads.addCommand(c, 0, loadedBytes)
 }
 
 // CountAccountLoads returns the totals since Open.

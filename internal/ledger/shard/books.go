@@ -32,12 +32,7 @@ func (b *bookExecutor) decideLocally(f *fragment, creditLimit int64) (timestamp 
 	if refusal != nil {
 		return timestamp, refusal
 	}
-	loadedBytes := b.market.CountLoadedBytes()
-	refusal = b.executeOnBook(f, timestamp, creditLimit)
-	if loadedBytes = b.market.CountLoadedBytes() - loadedBytes; c.Type == command.TypeRead {
-		b.economy.AddBookLoad(c, loadedBytes)
-	}
-	return timestamp, refusal
+	return timestamp, b.executeOnBook(f, timestamp, creditLimit)
 }
 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
