@@ -217,6 +217,7 @@ Runs, profiles and checks, with the worse results too.
 One file for each bug, in the order of their names: who found it, how it showed, its cause, the fix, its cost and its test.
 
 - [The acknowledgement of an unsent message](bugs/acknowledgement-of-an-unsent-message.md)
+- [An action used a damaged item](bugs/action-used-a-damaged-item.md)
 - [No advice when a live node has lost its voter](bugs/advice-for-a-lost-voter.md)
 - [A retry stopped a cluster that had lost its archive flags](bugs/archive-flags-removed.md)
 - [A damaged segment replaced the only good copy in the archive](bugs/archive-object-overwritten.md)
@@ -295,11 +296,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`correction apply` cancelled an order that the operator had spared](bugs/correction-cancelled-a-spared-order.md)
 - [A correction could never finish for a large container, a retired input or over 2^63 units](bugs/correction-could-not-finish.md)
 - [A deferral undid a completed correction](bugs/correction-deferral-undid-a-correction.md)
+- [A correction deferred an exchange with a tax](bugs/correction-deferred-a-taxed-exchange.md)
 - [A correction deferred free loot that its transaction shared](bugs/correction-deferred-shared-loot.md)
 - [A trade in which both parties paid was reversed gross](bugs/correction-ignored-a-counterpayment.md)
 - [A correction ignored the costs of other accounts, and claims](bugs/correction-ignored-other-accounts.md)
 - [A vendor's faulty payment was charged back, and the ship that it bought stayed burned](bugs/correction-kept-what-a-vendor-bought.md)
 - [The reversal of a fill minted its sale fee](bugs/correction-minted-a-sale-fee.md)
+- [A correction accepted narrower flags, and refused wider ones](bugs/correction-misjudged-its-own-ticket.md)
 - [A list of kinds with a space silently omitted faulty mints](bugs/correction-misread-kind-lists.md)
 - [A correction missed a ticket from before its start](bugs/correction-missed-earlier-ticket.md)
 - [A correction priced a ship like a unit of ore](bugs/correction-priced-a-ship-as-ore.md)
@@ -309,6 +312,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two corrections charged back one vendor's payment twice](bugs/correction-tickets-shared-payment.md)
 - [Two corrections burned a buyer's clean units, and refunded one sale twice](bugs/correction-tickets-shared-units.md)
 - [A ticket with a hashed item list undid another ticket's correction](bugs/correction-undone-by-item-list-ticket.md)
+- [A correction waited for, or was refused after, other tickets](bugs/correction-waited-for-other-tickets.md)
 - [Wider flags reversed the past of bartered units without the barter](bugs/correction-wider-flags-reversed-barter.md)
 - [The largest courier contracts of a3c38c8 could not be accepted](bugs/courier-contract-of-earlier-release.md)
 - [A courier offer committed although the escrow was outside the credential's scope](bugs/courier-offer-scope.md)
@@ -329,6 +333,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged run of a closed log stayed, and held back other repairs](bugs/damaged-run-of-a-closed-log-stayed.md)
 - [The dead target of a drain blocked other rebuilds](bugs/dead-drain-target.md)
 - [The dead-node timeout, and replica counts two apart](bugs/dead-node-timeout-and-balance.md)
+- [A new cluster waited for the dead target of its first move](bugs/dead-target-of-the-first-move.md)
 - [Each declined handoff leaked an entry](bugs/declined-handoff-leak.md)
 - [A node behind a congested link accepted a revoked token](bugs/delayed-messages-renewed-trust.md)
 - [A delayed copy of a revocation ended a later session](bugs/delayed-revocation.md)
@@ -488,6 +493,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A locked-out credential counted as valid](bugs/locked-out-credential-counted.md)
 - [A logged repeat stopped a node without its archive](bugs/logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](bugs/logged-repeats-stall-a-shard.md)
+- [The lookup of peers had 2 s for all credentials](bugs/lookup-of-peers-with-many-credentials.md)
 - [Repeats of archived requests delayed new actions](bugs/lookups-behind-a-slow-archive.md)
 - [Two more lookups confused the results of one request ID](bugs/lookups-of-a-shared-id.md)
 - [A lossy link was no longer bypassed](bugs/lossy-link.md)
@@ -520,6 +526,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Old disks of former voters forked a shard](bugs/old-disks-of-former-voters.md)
 - [One start of the previous release destroyed upgraded replicas](bugs/old-release-destroyed-upgraded-replicas.md)
 - [One late renewal delayed the expiry of other sessions](bugs/one-late-renewal-delays-expiry.md)
+- [One listing without a hold released its parts](bugs/one-listing-released-a-hold.md)
 - [One node's monotonic clock moved the time of all nodes](bugs/one-monotonic-clock-moved-all-nodes.md)
 - [One read kept thousands of pages in memory](bugs/one-read-loaded-thousands-of-pages.md)
 - [Large reads failed behind a one-way firewall rule](bugs/one-way-firewall.md)
@@ -647,6 +654,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two timeouts of the SDK that let no call finish](bugs/sdk-timeouts.md)
 - [A seal returned while actions were undecided](bugs/seal-with-undecided-actions.md)
 - [A sealed continuous backup of a3c38c8 was restored without the warning](bugs/sealed-continuous-backup-without-warning.md)
+- [A search by time needed a lost index that the replicas still had](bugs/search-by-time-needed-a-lost-run.md)
 - [A leader read an archived record again on its apply queue](bugs/second-read-of-an-archived-request.md)
 - [A seed that missed a rotation's finish stranded the cluster](bugs/seed-missed-finish.md)
 - [With an open session, a slow large response never arrived](bugs/session-aborted-large-response.md)
@@ -677,6 +685,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Small deposits or reads took nodes far above the memory limit](bugs/small-requests-exceed-memory-limit.md)
 - [Duplicate chunks kept a snapshot from finishing on a slow link](bugs/snapshot-on-a-slow-link.md)
 - [split retried a dead node](bugs/split-after-node-loss.md)
+- [A split filled every disk of its shard](bugs/split-filled-the-disks.md)
 - [A page with split_records exceeded 4 MiB](bugs/split-records-page-size.md)
 - [The split of a saturated shard took 13 to 20 s](bugs/split-starved-under-load.md)
 - [`SplitShard` waited for ever if its child was merged first](bugs/split-waited-for-a-merged-child.md)
@@ -696,6 +705,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rack name with invalid UTF-8 broke the status](bugs/status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](bugs/stop-and-drain-on-a-full-disk.md)
 - [SIGTERM ended the archive's calls before the handover](bugs/stop-ended-the-archive-early.md)
+- [A stop waited for checkpoints on a full disk](bugs/stop-waited-for-a-full-disk.md)
 - [A store outage uses up the wait for a silent node](bugs/store-outage-uses-gap-timeout.md)
 - [A committed open with notifications was reported as Rejected](bugs/subscribed-open-rejected.md)
 - [A peer ignored a superseded lineage if it knew the later one](bugs/superseded-lineage-not-recorded.md)
@@ -710,6 +720,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Connections without a token stayed, and took the descriptors of storage](bugs/tokenless-connections.md)
 - [A caller without a token exhausted the memory](bugs/tokenless-grpc-memory.md)
 - [Health watches without a token exhausted the memory](bugs/tokenless-health-watches.md)
+- [The status counted a relay whose idle link was cut](bugs/tolerance-counted-a-cut-relay.md)
 - [The topology group trusted a checkpoint that was not durable](bugs/topology-checkpoint-not-synced.md)
 - [A torn block in a checkpoint destroyed a shard](bugs/torn-checkpoint-blocks.md)
 - [Leadership transfers over slow links](bugs/transfers-over-slow-links.md)
@@ -717,6 +728,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A truncated location without its newest manifest stopped the backup](bugs/truncated-location-without-newest-manifest.md)
 - [Two followers forked one location](bugs/two-followers-fork.md)
 - [The TypeScript example did not exit while a node was paused](bugs/typescript-example-exit.md)
+- [Calls for an unavailable book or payee starved the retries of others](bugs/unavailable-book-starved-retries.md)
 - [Followers copy a leader's damaged memory](bugs/unchecked-deltas.md)
 - [An upgrade refused all random request IDs until the archive was confirmed](bugs/unconfirmed-archive-was-never-checked.md)
 - [A revocation succeeded before a shard had confirmed it](bugs/unconfirmed-revocation.md)
