@@ -8,5 +8,8 @@
 
 **Test.** `TestForkedProcessDoesNotKeepTheListenerOfAProbe` failed 5 of 5 runs without the lock.
 
+**The fix was incomplete.** An independent reviewer (a model) found that this test failed in 64 of 169 fresh processes. I had only repeated it within one. Go tests its support for pidfds once, at the first start of a process, and forks for that
+without the lock. A probe now has that test done first, and 112 of 112 passed.
+
 **Seen again.** One later run of the README's test command failed in the same way. A tester's harness, which makes no reservations, was starting clusters on fixed ports that include this one.
 That is the likely cause, but its logs of that time were deleted. A reservation cannot exclude such programs.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -52,7 +53,15 @@ func ReserveFreeAddress() (string, error) {
 	return "", fmt.Errorf("no free loopback port from %d to %d in %d attempts", firstPort, firstPort+portCount-1, maxPortAttemptCount)
 }
 
+// finishPidfdCheck has package os test its support for pidfds. It does that once, in a child that it forks without syscall.ForkLock.
+var finishPidfdCheck = sync.OnceFunc(func() {
+	if process, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = process.Release()
+	}
+})
+
 func isTCPPortFree(address string) bool {
+	finishPidfdCheck()
 	// A process that is forked meanwhile would keep the listener until its exec. On other systems, net.Listen may take this lock itself.
 	if runtime.GOOS == "linux" {
 		syscall.ForkLock.RLock()
