@@ -347,6 +347,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`node drain` ended when the node that it polled died](bugs/drain-and-a-dead-node.md)
 - [A drain without a target, and a wrong rack](bugs/drain-and-wrong-rack.md)
 - [A drain gave replicas to a slow node](bugs/drain-chose-a-slow-node.md)
+- [A drain called a voter empty](bugs/drain-trusted-a-stale-replica.md)
 - [Without a leader, the backup did not read a drained node's entries](bugs/drained-node-of-a-leaderless-shard.md)
 - [A service's retry of an instance's draw committed twice](bugs/draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](bugs/draws-under-overload.md)

@@ -89,6 +89,7 @@ These verdicts are by reading too.
 | L26 to L34 | Where the record of 57a4dd7e does not decide what is due, the plan lists a range for an operator, and keeps listing it. Some ranges are wider than the history requires, so a due refund may only be listed | [Ranges](bugs/correction-retained-the-wrong-chargeback.md#ranges-instead-of-an-inference) |
 | | An `apply` waits while other tickets register. By reading, a ticket cannot be widened to mints that share units with a second registered ticket | [Other tickets](bugs/correction-waited-for-other-tickets.md) |
 | | A lost index that the replicas still have is written again only with the next segment, and the status warns until then | [Lost run](bugs/search-by-time-needed-a-lost-run.md) |
+| | The status of a shard without a leader can show the members from before a move. `node drain` no longer trusts it | [Drain](bugs/drain-trusted-a-stale-replica.md) |
 | | A split's check of the free space does not count earlier splits that still rewrite their rows | [Split](bugs/split-filled-the-disks.md) |
 | K62 | With two racks of five lost and few shards left, survivors failed up to 13 of 114 health checks on a starved machine | [Isolation](bugs/cut-off-rack-stays-healthy.md#a-machine-with-many-nodes-noticed-late) |
 | K5 | An obsolete history that has exchanged messages with other shards needs a restore, which follows from K2. No test runs that end to end | [Obsolete history](bugs/obsolete-history-won.md) |

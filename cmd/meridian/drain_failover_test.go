@@ -27,6 +27,21 @@ func TestStatusFromBeforeADrainDoesNotEndIt(t *testing.T) {
 	}
 }
 
+func TestGroupWithoutALeaderDoesNotEndADrain(t *testing.T) {
+	// The only running replica may have missed the move to node 4.
+	shard := &meridianv1.GroupStatus{Placement: []uint32{1, 2, 5}, Replicas: []*meridianv1.ReplicaStatus{{Node: 1}, {Node: 2}, {Node: 3}}}
+	status := &meridianv1.ClusterStatus{
+		Nodes:  []*meridianv1.NodeStatus{{Id: 4, State: meridianv1.NodeState_NODE_STATE_DRAINING}},
+		Shards: []*meridianv1.GroupStatus{shard}, TopologyGroup: &meridianv1.GroupStatus{Leader: 1},
+	}
+	if isNodeEmpty(status, 4, 0) {
+		t.Error("the drain ended although no leader confirms the shard's members")
+	}
+	if shard.Leader = 1; !isNodeEmpty(status, 4, 0) {
+		t.Error("the drain did not end although the leader's members lack node 4")
+	}
+}
+
 // The credentials file can be read only once, as a pipe can. The only address is silent until a poll has failed.
 func TestDrainOutlastsItsCredentialsFileAndAPauseOfItsOnlyAddress(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 4, ShardCount: 1})

@@ -76,6 +76,7 @@ func newNodeStateCommand(name, description string, state meridianv1.NodeState) *
 }
 
 // isNodeEmpty reports whether node is gone, or is drained and neither is nor will be in any group, as of minTopologyVersion or later.
+// The members of a group without a leader are unknown, since its running replicas may have missed a move.
 func isNodeEmpty(status *meridianv1.ClusterStatus, node uint32, minTopologyVersion uint64) bool {
 	if status.TopologyVersion < minTopologyVersion {
 		return false
@@ -83,7 +84,7 @@ func isNodeEmpty(status *meridianv1.ClusterStatus, node uint32, minTopologyVersi
 	index := slices.IndexFunc(status.Nodes, func(candidate *meridianv1.NodeStatus) bool { return candidate.Id == node })
 	return index < 0 || status.Nodes[index].State == meridianv1.NodeState_NODE_STATE_DRAINING &&
 		!slices.ContainsFunc(append(status.Shards, status.TopologyGroup), func(group *meridianv1.GroupStatus) bool {
-			return slices.Contains(group.Placement, node) ||
+			return group.Leader == 0 || slices.Contains(group.Placement, node) ||
 				slices.ContainsFunc(group.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node })
 		})
 }
