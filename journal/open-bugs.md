@@ -10,6 +10,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | L18 | Until an earlier release's incomplete index is rebuilt, a request in its gap whose UUIDv7 was dated in the future executes again, if it is repeated within a minute of that date | [Narrowed](bugs/future-request-id-in-a-gap.md). No rule that keeps the shard serving can tell it from a new request | `RepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew` |
 | L36 | A backup writes below an unmounted share that `/etc/fstab` does not list. For `--follow`, only if the mount point has files or is a container's volume | [Narrowed](bugs/backup-started-on-unmounted-share.md#the-first-start). A confirmation of every first start was rejected for its cost | `FirstFollowerWritesToAMountPointWithFiles` |
 | O18 | A stricter catalog blocks a courier's delivery, or a job, that began before cluster version 8 | [Fixed for later ones](bugs/catalog-stranded-contracts.md) | `CatalogBlocksAContractFromBeforeTheUpgrade` |
+| L26 to L34 | Where the record of 57a4dd7e does not decide what is due, a further plan pays no refund, but lists its range for an operator. Some ranges are wider than the history requires | [No longer silent](bugs/correction-retained-the-wrong-chargeback.md#ranges-instead-of-an-inference). Two histories can have the same record | `PartialLegacyChargebackHidesAnUnpaidRefund` |
 | | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
 | K21, K22 | A leader acts on a damaged book, session or pending transaction until it is outvoted, and some damage is never noticed | [Fixed for items, wallets and claims](bugs/action-used-a-damaged-item.md), which lists the rest. Books were not attempted. No check is complete | `ActionUsesADamagedOrder` |
 | K3 | After old disks have begun an obsolete history, one of its replicas can end the real one, if it lost its peers between an abandoned change and its branch. The files are kept | Reproduced. [A fix needs a new cluster version](bugs/obsolete-history-won.md#what-remains), and was not built | `ObsoleteReplicaWinsBeforeItsBranchCommits` |
@@ -86,7 +87,6 @@ These verdicts are by reading too.
 | | If most of a shard's nodes cannot write their topology cache and all nodes crash in a merge, its accounts wait for the topology group | [Unwritable cache](bugs/unwritable-cache-hung-a-merge.md) |
 | H27 | Below 64 MiB of free space, an operator must still free some | [Full disks](bugs/full-disks-kept-archived-history.md) |
 | L26 to L34 | What an earlier release has burned without a refund is listed for an operator, and not restored under the same flags | [Completed corrections](bugs/correction-deferral-undid-a-correction.md) |
-| L26 to L34 | Where the record of 57a4dd7e does not decide what is due, the plan lists a range for an operator, and keeps listing it. Some ranges are wider than the history requires, so a due refund may only be listed | [Ranges](bugs/correction-retained-the-wrong-chargeback.md#ranges-instead-of-an-inference) |
 | | An `apply` waits while other tickets register. By reading, a ticket cannot be widened to mints that share units with a second registered ticket | [Other tickets](bugs/correction-waited-for-other-tickets.md) |
 | | A lost index that the replicas still have is written again only with the next segment, and the status warns until then | [Lost run](bugs/search-by-time-needed-a-lost-run.md) |
 | | The status of a shard without a leader can show the members from before a move. `node drain` no longer trusts it | [Drain](bugs/drain-trusted-a-stale-replica.md) |

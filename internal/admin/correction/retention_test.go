@@ -1,12 +1,14 @@
 package correction
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/client/contract"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // Each case sends the corrections that release 57a4dd7e makes for its history.
@@ -64,6 +66,21 @@ func (c *testCase) sellDeferredOre(vendorPrice int64) {
 	itemID := c.call(loot.Request()).Action.CreatedItemIds[0]
 	c.call(c.newSale(itemID, 300).Request())
 	c.call(newTransaction(c.second, "vendor").BurnStack(c.second, itemID).MintMoney(c.second, 1, vendorPrice).Request())
+}
+
+// The legacy plan took a part of the mint, and did not refund the earlier purchase, as if its units had been in an open exchange.
+func TestKnownIssuePartialLegacyChargebackHidesAnUnpaidRefund(t *testing.T) {
+	c := newTestCase(t, startWorld(t), 10)
+	expectedBalance := c.getBalance(c.first) + 200
+	c.call(newTransaction(c.first, "quest").SetReason(c.selection.Reasons[0]).MintMoney(c.first, 1, 700).SetClaim(c.first, 7, c.first).Request())
+	c.call(newTransaction(c.second, "trade").MoveItem(c.second, c.mintFaultyOre(c.second, 10), client.Destination{Account: c.first}).Pay(c.first, c.second, 1, 300).Request())
+	c.call(c.newLegacyCorrection(c.first).BurnMoney(c.first, 1, 500).Request())
+	c.applyCompletely()
+	var violation error
+	if balance := c.getBalance(c.first); balance != expectedBalance {
+		violation = fmt.Errorf("the buyer has %d after the refund, expected %d", balance, expectedBalance)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // The plan has taken 500 of the mint without the refund, or all 700 beside a refund of 200, or anything between.
