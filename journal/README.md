@@ -211,6 +211,7 @@ Runs, profiles and checks, with the worse results too.
 - [Limits on one machine](measurements/limits-on-one-machine.md)
 - [Limits on twelve machines](measurements/limits-on-twelve-machines.md)
 - [Checks of the fixes of cluster version 8](measurements/checks-of-cluster-version-8.md)
+- [The final check of the bug fixes](measurements/final-check-of-the-bug-fixes.md)
 
 ## Bugs
 
@@ -274,6 +275,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The first node created the cluster a second time](bugs/cluster-created-twice.md)
 - [Manifests in cold storage stop the retention](bugs/cold-manifests-stop-retention.md)
 - [Three commands failed on a slow link or a restart](bugs/commands-on-a-slow-link.md)
+- [Two concurrent applies can fail for most online accounts (open)](bugs/concurrent-applies-take-each-others-leases.md)
 - [A refused conditional write discarded a base, or ended the follower](bugs/conditional-write-conflicts.md)
 - [Calls waited over 2 s beside a congested node](bugs/congested-node-waits-longer.md)
 - [Consecutive large reads timed out if every link was slow](bugs/consecutive-large-transfers.md)

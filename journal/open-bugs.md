@@ -9,6 +9,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 |---|---|---|---|
 | L18 | Until an earlier release's incomplete index is rebuilt, a request in its gap whose UUIDv7 was dated in the future executes again, if it is repeated within a minute of that date | [Narrowed](bugs/future-request-id-in-a-gap.md). No rule that keeps the shard serving can tell it from a new request | `RepeatInAGapAtTheTimeOfItsFutureRequestIDIsTakenForNew` |
 | L36 | A backup writes below an unmounted share that `/etc/fstab` does not list. For `--follow`, only if the mount point has files or is a container's volume | [Narrowed](bugs/backup-started-on-unmounted-share.md#the-first-start). A confirmation of every first start was rejected for its cost | `FirstFollowerWritesToAMountPointWithFiles` |
+| L36 | A backup misses a mount point of `/etc/fstab` that is a link to a link, if it names the last target | [Fixed for one link](bugs/backup-started-on-unmounted-share.md#a-mount-point-that-is-missing-or-behind-a-link). A chain was not attempted | `TargetOfAChainOfLinksNeedsNoMount` |
 | O18 | A stricter catalog blocks a courier's delivery, or a job, that began before cluster version 8 | [Fixed for later ones](bugs/catalog-stranded-contracts.md) | `CatalogBlocksAContractFromBeforeTheUpgrade` |
 | L26 to L34 | Where the record of 57a4dd7e does not decide what is due, a further plan pays no refund, but lists its range for an operator. Some ranges are wider than the history requires | [No longer silent](bugs/correction-retained-the-wrong-chargeback.md#ranges-instead-of-an-inference). Two histories can have the same record | `PartialLegacyChargebackHidesAnUnpaidRefund` |
 | | After a fault of its monotonic clock that Linux does not report, a node uses its wrong time for up to two seconds. If it leads, a forward jump puts timestamps ahead for good | The spread to other nodes is fixed. [No rule on one node can tell](bugs/one-monotonic-clock-moved-all-nodes.md) | `NodeUsesItsJumpedMonotonicClockUntilItsNextPoll` |
@@ -32,6 +33,7 @@ The state of every known bug that is not fixed. The IDs are those under which th
 | | In an SDK's backlog, the orders for other books wait behind those of a saturated one | [The rest is fixed](bugs/saturated-key-blocked-the-backlog.md). One attempt at this caused a regression, and was undone | `BacklogOfOneBookDelaysTheOrdersOfAnother` |
 | | While a shard is down, an SDK's calls that need it only for a third account delay its other retries. A client without new calls takes 10 to 22 s to find another shard that is back | [Fixed for books and second accounts](bugs/unavailable-book-starved-retries.md) | `CallsForAnUnavailableThirdAccountDelayOthersOfTheirActor`, `IdleClientFindsAReturnedShardLate` |
 | | A batch of actions on large evicted books, or of reads of such a book with an account, delays other callers by 0.2 to 0.6 s, and by up to 18 s on a starved machine | [Two attempts](bugs/reads-of-evicted-books-stalled-a-shard.md#reads-that-also-name-an-account): one failed, and one caused a regression and was undone | `ActionsOnEvictedBooksHaveNoWindow`, `LoggedReadsOfEvictedBooksHaveNoWindow` |
+| | Two concurrent applies of a correction can leave most online accounts to the next plan | [Seen once](bugs/concurrent-applies-take-each-others-leases.md), as the failure of a test. Not attempted | None that is reliable |
 | | Restored nodes with 69 MB of credentials take 2.1 GiB under a limit of 512 MiB | [Reproduced and explained](bugs/large-credentials-in-one-frame.md#memory-after-a-restore). Not attempted | Only measured |
 | K68, K76 | In a lasting overload the clients of the slowest nodes bear the whole deficit | [Three attempts failed](design/backlog-and-refusals.md#what-stands-in-the-way) | `SlowerGatewayBearsAWholeDeficit` |
 
@@ -135,4 +137,7 @@ The failures that were never explained are in [lost failures](bugs/lost-failures
 - At 2 Mbit/s, a node receives its missed credentials about three times.
 - Twice, 70 nodes on four cores had not settled after 60 s. Twice, a restarting node found its address in use.
 - `backup verify --archive` passes, but logs an error that its node has no `--archive`.
+- With a stopping node, twelve machines had [a higher p99 and CPU time](measurements/final-check-of-the-bug-fixes.md#twelve-machines) than 120d8e7c had on others. No run has compared the two.
+- By reading, a drain may return before the followers learn of the removal, so the loss of the leader just then could stall the shard.
+- By reading, a member that hangs can prolong an obsolete history by one timeout.
 - No tester has tried a quota under clock faults, or a fork across a finished rotation.

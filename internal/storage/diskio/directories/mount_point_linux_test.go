@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // makeTree returns a directory with the empty directories "my share" and "my share2", and a link to the first.
@@ -63,6 +65,18 @@ func TestTargetOfALinkThatIsAMountPointNeedsItsMount(t *testing.T) {
 			t.Errorf("%s: the error is %v, expected a refusal: %t", path, err, isRefused)
 		}
 	}
+}
+
+func TestKnownIssueTargetOfAChainOfLinksNeedsNoMount(t *testing.T) {
+	root := makeTree(t)
+	if err := errors.Join(os.WriteFile(root+"/fstab", []byte("a:/a "+root+"/first nfs\n"), 0o600), os.Symlink("link", root+"/first")); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if RequireMounted(root+"/my share/new", root+"/fstab") == nil {
+		violation = errors.New("a path below the last target of an unmounted mount point is accepted")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestOnlyAnEmptyDirectoryIsAPossibleMountPoint(t *testing.T) {
