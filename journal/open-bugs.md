@@ -43,7 +43,7 @@ Each argument is by reading: the nodes see the same as in a case that needs the 
 
 | ID | Bug | Argument | Test |
 |---|---|---|---|
-| K2 | Old disks of all former voters that know no present voter run an obsolete history, whose actions are lost | [Without an operator after every power loss](bugs/obsolete-history-won.md#no-rule-prevents-the-fork-itself) | `OldDisksThatKnowNoPresentVoterRunAnObsoleteHistory` |
+| K2 | Old disks of all former voters that know no present voter run an obsolete history, whose actions are lost. By reading, so do disks from before a finished rotation of the keys, beside running voters | [Without an operator after every power loss](bugs/obsolete-history-won.md#no-rule-prevents-the-fork-itself) | `OldDisksThatKnowNoPresentVoterRunAnObsoleteHistory` |
 | K6 | `confirm-disk` on an old disk, or restored memory, loses actions | [Replication](design/limits-of-replication.md#no-rule-exists) | `ConfirmedOldDiskLosesAnAcknowledgedValue` |
 | K4 | Two topologies that are both at cluster version 4 mix, and the real one can lose its replicas | [That version's formats have no evidence](bugs/obsolete-history-won.md#what-remains) | `TopologiesAtClusterVersion4Mix` |
 | K3 | Old disks that run an earlier release go on serving an obsolete shard if the real voters have rebooted. Nodes that they admit can make real ones exit as copies | The same. The second fault is in the released binary, and has no test. A tester's other schedules with mixed binaries were not attempted | `RebootedVotersDoNotStopAHistoryWithoutBranches` |
